@@ -6,7 +6,6 @@ import (
 	"database/sql/driver"
 	"errors"
 	"fmt"
-	"hash/fnv"
 )
 
 // defaultIdleTimeoutSeconds is the default session TTL. The user variable @meridian_idle_timeout replaces it.
@@ -15,13 +14,16 @@ const defaultIdleTimeoutSeconds = 10
 // serverRow selects the row whose token identifies the server and the table in which the marks were written. No lock has an empty name.
 const serverRow = "lock_name = X'' AND slot = 0"
 
-// selectOrigin identifies the server and the table, which the restore of a dump creates again.
-// MariaDB has no server_uuid, and runs only the second comment.
-const selectOrigin = "CONCAT_WS(' ', /*!50700 @@server_uuid, */ /*M! @@server_id, */ " +
-	"(SELECT UNIX_TIMESTAMP(CREATE_TIME) FROM information_schema.TABLES " +
-	"WHERE TABLE_SCHEMA = 'meridian' AND TABLE_NAME = 'meridian_fence'))"
+// setUpRow selects the row that SetUpTableStatement writes. Its token is the origin at that time.
+const setUpRow = "lock_name = X'' AND slot = -1"
 
-const selectHasRows = "SELECT EXISTS (SELECT 1 FROM " + tableName + ")"
+// selectOrigin is a 60-bit hash of the server and the table, which the restore of a dump creates again.
+// MariaDB has no server_uuid, and runs only the second comment.
+const selectOrigin = "CAST(CONV(LEFT(SHA2(CONCAT_WS(' ', /*!50700 @@server_uuid, */ /*M! @@server_id, */ " +
+	"(SELECT UNIX_TIMESTAMP(CREATE_TIME) FROM information_schema.TABLES " +
+	"WHERE TABLE_SCHEMA = 'meridian' AND TABLE_NAME = 'meridian_fence')), 256), 15), 16, 10) AS SIGNED)"
+
+const selectSetUpOrigin = "SELECT token FROM " + tableName + " WHERE " + setUpRow
 
 const selectSettings = "SELECT @@innodb_flush_log_at_trx_commit, IF(@@log_bin, @@sync_binlog, 1), " + selectOrigin + ", " +
 	"(SELECT token FROM " + tableName + " WHERE " + serverRow + "), " +
@@ -43,7 +45,7 @@ func useConnection(ctx context.Context, database *sql.DB, work func(*sql.Conn, s
 	settings, err := checkServer(ctx, connection)
 	if errors.Is(err, errNoOrigin) {
 		// The insertion keeps an existing record, which may be another server's.
-		if err = recordServer(ctx, connection, settings.origin); err == nil {
+		if err = recordServer(ctx, connection); err == nil {
 			settings, err = checkServer(ctx, connection)
 		}
 	}
@@ -80,7 +82,7 @@ func discardConnection(connection *sql.Conn) {
 
 type serverSettings struct {
 	flushMode, binlogSyncInterval int64
-	origin                        string
+	origin                        int64
 	recordedServer                sql.Null[int64]
 	allowsMarkLoss                bool
 	idleTimeout                   sql.Null[int64]
@@ -103,9 +105,9 @@ func checkServer(ctx context.Context, connection *sql.Conn) (s serverSettings, e
 		err = fmt.Errorf("sync_binlog (%d) must be 1, or a crash loses marks", s.binlogSyncInterval)
 	case !s.recordedServer.Valid:
 		return s, errNoOrigin
-	case s.recordedServer.V != hashOrigin(s.origin):
-		err = errors.New("the marks are from another server_uuid or table, and a failover or a restore may have lost some; " +
-			"stop all former holders, and then run DELETE FROM " + tableName + " WHERE lock_name = ''")
+	case s.recordedServer.V != s.origin:
+		err = fmt.Errorf("the marks are from another server_uuid or table, and a failover or a restore may have lost some; "+
+			"stop all former holders, and then run UPDATE %s SET token = %d WHERE lock_name = ''", tableName, s.origin)
 	default:
 		return s, nil
 	}
@@ -118,7 +120,7 @@ func (s serverSettings) confirmOrigin(ctx context.Context, tx *sql.Tx) error {
 	if s.allowsMarkLoss {
 		return nil
 	}
-	var origin string
+	var origin int64
 	if err := tx.QueryRowContext(ctx, "SELECT "+selectOrigin).Scan(&origin); err != nil {
 		return fmt.Errorf("read the origin of the marks: %w", err)
 	}
@@ -128,25 +130,21 @@ func (s serverSettings) confirmOrigin(ctx context.Context, tx *sql.Tx) error {
 	return nil
 }
 
-// recordServer keeps an existing record. It rejects an empty table, because a restore creates the table before it loads the rows.
-func recordServer(ctx context.Context, connection *sql.Conn, origin string) error {
-	var hasRows bool
-	if err := connection.QueryRowContext(ctx, selectHasRows).Scan(&hasRows); err != nil {
+// recordServer copies the origin from setUpRow, and keeps an existing record. It never records the present server, which may
+// be a replica that was promoted before it had received any mark. It sends a literal, because with binlog_format = STATEMENT
+// a replica computes its own origin for setUpRow.
+func recordServer(ctx context.Context, connection *sql.Conn) error {
+	var origin int64
+	err := connection.QueryRowContext(ctx, selectSetUpOrigin).Scan(&origin)
+	if errors.Is(err, sql.ErrNoRows) {
+		return errors.New("the table of marks is not set up, so it is new, is from version 0.7.0 or is being restored; " +
+			"if it may lack marks, stop all former holders; then call CreateTable or run " + SetUpTableStatement)
+	} else if err != nil {
 		return fmt.Errorf("inspect table %s: %w", tableName, err)
 	}
-	if !hasRows {
-		return errors.New("the table of marks is empty, so it is new or is being restored; " +
-			"stop all former holders, and then call CreateTable or run " + SetUpTableStatement)
-	}
-	insert := fmt.Sprintf("INSERT IGNORE INTO %s (lock_name, slot, token) VALUES (X'', 0, %d)", tableName, hashOrigin(origin))
+	insert := fmt.Sprintf("INSERT IGNORE INTO %s (lock_name, slot, token) VALUES (X'', 0, %d)", tableName, origin)
 	if err := executeStatements(ctx, connection, insert, endTransaction); err != nil {
 		return fmt.Errorf("record the server of the marks: %w", err)
 	}
 	return nil
-}
-
-func hashOrigin(origin string) int64 {
-	hash := fnv.New64a()
-	_, _ = hash.Write([]byte(origin)) // It never fails.
-	return int64(hash.Sum64() >> 1)
 }

@@ -5,7 +5,6 @@ import (
 	"database/sql"
 	"errors"
 	"net"
-	"regexp"
 	"strings"
 	"sync"
 	"time"
@@ -40,7 +39,7 @@ func checkMarkLoss(f fixture) {
 	// A promoted replica has the row that its source has written.
 	f.execute("UPDATE meridian.meridian_fence SET token = token ^ 1 WHERE lock_name = ''")
 	requireRejection("another server_uuid")
-	f.execute(regexp.MustCompile("DELETE .*''").FindString(f.advanceClaim("lock", claim).Error()))
+	f.execute(remedyPattern.FindString(f.advanceClaim("lock", claim).Error()))
 	require.NoError(f, f.advanceClaim("lock", claim))
 	require.ErrorIs(f, f.advanceClaim("lock", fence.Claim{Token: 4}), fence.ErrStaleToken)
 }

@@ -48,6 +48,8 @@ func TestMySQLFence(t *testing.T) {
 		"RestoredTableIsRejected":                   checkRestoredTable,
 		"RestoreDuringACallIsRejected":              checkRestoreDuringACall,
 		"ConcurrentOriginIsCompared":                checkConcurrentOrigin,
+		"CopyFromBeforeTheFirstCallIsRejected":      checkCopyBeforeTheFirstCall,
+		"TableOfAnEarlierVersionNeedsItsSetUp":      checkTableWithoutOrigin,
 		"EmptyTableIsRejectedUntilItIsSetUp":        checkEmptyTable,
 		"ReadersThatEnterTogetherOverlap":           checkReadersEnterTogether,
 		"ModeStartBesideACheckDoesNotDeadlock":      checkModeStartBesideACheck,

@@ -14,6 +14,8 @@ import (
 	"github.com/cinderholt/meridian/fence/mysqlfence"
 )
 
+var remedyPattern = regexp.MustCompile("UPDATE .*''")
+
 // As a dump does, this creates the table again with its earlier rows. The variable timestamp sets its creation time.
 func checkRestoredTable(f fixture) {
 	require.NoError(f, f.advanceClaim("lock", fence.Claim{Token: 5}))
@@ -25,7 +27,7 @@ func checkRestoredTable(f fixture) {
 
 	err := f.advanceClaim("lock", fence.Claim{Token: 5})
 	require.ErrorContains(f, err, "a restore may have lost some")
-	f.execute(regexp.MustCompile("DELETE .*''").FindString(err.Error()))
+	f.execute(remedyPattern.FindString(err.Error()))
 	require.NoError(f, f.advanceClaim("lock", fence.Claim{Token: 6}))
 }
 
@@ -69,11 +71,38 @@ func checkRestoreDuringACall(f fixture) {
 // The holder finds no origin, and another row takes the key before its own.
 func checkConcurrentOrigin(f fixture) {
 	require.NoError(f, f.advanceClaim("lock", fence.Claim{Token: 5}))
-	f.execute("DELETE FROM meridian.meridian_fence WHERE lock_name = ''")
+	f.execute("DELETE FROM meridian.meridian_fence WHERE lock_name = '' AND slot = 0")
 	holder := f.openPausingPool("INSERT IGNORE", func() {
 		f.execute("INSERT INTO meridian.meridian_fence (lock_name, slot, token) VALUES ('', 0, 1)")
 	})
 	require.ErrorContains(f, holder.advanceClaim("lock", fence.Claim{Token: 5}), "a restore may have lost some")
+}
+
+// A replica or a dump has the table as a migration or the remedy has left it. A copy differs from it as a replica's table does.
+func checkCopyBeforeTheFirstCall(f fixture) {
+	f.execute("DROP TABLE meridian.meridian_fence", mysqlfence.CreateTableStatement, mysqlfence.SetUpTableStatement)
+	for _, creationTime := range []string{"2000000000", "2000000001"} {
+		f.openWithSettings("timestamp=" + creationTime).execute("CREATE TABLE meridian.restored LIKE meridian.meridian_fence")
+		f.execute("INSERT INTO meridian.restored SELECT * FROM meridian.meridian_fence")
+		require.NoError(f, f.advanceClaim("lock", fence.Claim{Token: 6}))
+		f.execute("DROP TABLE meridian.meridian_fence", "RENAME TABLE meridian.restored TO meridian.meridian_fence")
+
+		f.execute(mysqlfence.SetUpTableStatement)
+		require.ErrorContains(f, mysqlfence.CreateTable(f.Context(), f.database), "a restore may have lost some")
+		err := f.advanceClaim("lock", fence.Claim{Token: 5})
+		require.ErrorContains(f, err, "a restore may have lost some")
+		f.execute(remedyPattern.FindString(err.Error()))
+	}
+}
+
+// Version 0.7.0 recorded no origin, so its table may be a promoted replica's or a restored dump.
+func checkTableWithoutOrigin(f fixture) {
+	require.NoError(f, f.advanceClaim("lock", fence.Claim{Token: 5}))
+	f.execute("DELETE FROM meridian.meridian_fence WHERE lock_name = ''")
+	require.ErrorContains(f, f.advanceClaim("lock", fence.Claim{Token: 5}), mysqlfence.SetUpTableStatement)
+	require.NoError(f, mysqlfence.CreateTable(f.Context(), f.database))
+	require.NoError(f, f.advanceClaim("lock", fence.Claim{Token: 5}))
+	require.ErrorIs(f, f.advanceClaim("lock", fence.Claim{Token: 4}), fence.ErrStaleToken)
 }
 
 // A restore creates the table before it loads the rows.

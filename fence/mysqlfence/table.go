@@ -24,8 +24,8 @@ const (
 	permits INT NOT NULL DEFAULT -1,
 	PRIMARY KEY (lock_name, slot)
 ) ENGINE = InnoDB ROW_FORMAT = DYNAMIC`
-	// SetUpTableStatement tells a new table from one whose rows a restore has not loaded yet.
-	SetUpTableStatement = "INSERT IGNORE INTO meridian.meridian_fence (lock_name, slot) VALUES ('', -1)"
+	// SetUpTableStatement records the server and the table, unless that record exists. Every call compares them with its own.
+	SetUpTableStatement = "INSERT IGNORE INTO meridian.meridian_fence (lock_name, slot, token) VALUES ('', -1, " + selectOrigin + ")"
 )
 
 const selectLayout = `SELECT COALESCE(MIN(ENGINE), 'none'),
@@ -35,7 +35,7 @@ WHERE TABLE_SCHEMA = 'meridian' AND TABLE_NAME = 'meridian_fence' GROUP BY TABLE
 
 const expectedEngine, expectedColumns = "InnoDB", "lock_name varbinary key, slot int key, token bigint, permits int"
 
-// CreateTable creates and sets up the table of marks if it is missing or empty, and fails if it cannot fence: without
+// CreateTable creates and sets up the table of marks unless that is done, and fails if it cannot fence: without
 // InnoDB, it would have neither row locks nor rollback. If the table exists, the call needs no privilege beyond a holder's.
 // Like every call, it also fails if the server can lose marks.
 func CreateTable(ctx context.Context, database *sql.DB) error {
@@ -57,7 +57,7 @@ func CreateTable(ctx context.Context, database *sql.DB) error {
 	})
 }
 
-// setUpTable writes nothing to a table that has rows.
+// setUpTable writes nothing to a table that is set up.
 func setUpTable(ctx context.Context, database *sql.DB) error {
 	connection, err := database.Conn(ctx)
 	if err != nil {
@@ -69,8 +69,7 @@ func setUpTable(ctx context.Context, database *sql.DB) error {
 		return err
 	}
 	defer tx.Rollback() //nolint:errcheck // It fails after the commit.
-	var hasRows bool
-	if err := tx.QueryRowContext(ctx, selectHasRows).Scan(&hasRows); err != nil || hasRows {
+	if err := tx.QueryRowContext(ctx, selectSetUpOrigin).Scan(new(int64)); !errors.Is(err, sql.ErrNoRows) {
 		return err
 	}
 	if err := executeStatements(ctx, tx, SetUpTableStatement); err != nil {

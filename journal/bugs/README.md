@@ -216,6 +216,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [The MySQL fence could end before its transaction](mysql-fence-ended-before-its-transaction.md)
 - [The MySQL fence trusted a server that loses marks, and blocked valid readers](mysql-fence-lost-marks-and-blocked-readers.md)
 - [The MySQL fence trusted a restore in progress](mysql-fence-trusted-a-restore-in-progress.md)
+- [A promoted MySQL replica recorded itself as the origin of the marks](mysql-replica-adopted-the-marks.md)
 - [A holder near its owner did not outlast four fifths of its TTL](near-holder-renewed-too-late.md)
 - [Nested `meridian lock` commands lost Ctrl-C, and stopped in a pipeline](nested-lock-lost-the-terminal.md)
 - [A new election set that crashes with its group's leader is never reported](new-election-set-crashes-with-the-leader.md)
@@ -285,6 +286,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A verifying round waited forever after a change of leader](recovery-report-after-leader-change.md)
 - [A recovery never ended with only a group's replacements](recovery-with-only-replacements.md)
 - [A recreated namespace reported the crashed set of the deleted one](recreated-namespace-inherits-crashed-set.md)
+- [The Redis fence forgot a promotion after an hour](redis-fence-forgot-a-promotion.md)
 - [The Redis fence accepted a stale holder after a crash](redis-fence-lost-marks.md)
 - [The Redis fence trusted an empty server, and its advice emptied one](redis-fence-trusted-an-empty-server.md)
 - [`certs --reissue` replaced a certificate that it could not revoke](reissue-without-revocation.md)
