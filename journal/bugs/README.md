@@ -159,6 +159,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A cut-off region called other regions' takeovers blocked](isolated-region-called-takeovers-blocked.md)
 - [Java accepted more `onEnd` stages than could start in time](java-accepted-too-many-end-stages.md)
 - [A blocked log kept a Java election held](java-blocked-log.md)
+- [A Java close freed locks before their `onEnd` stages had started](java-close-preceded-its-notices.md)
 - [A Java driver exited without a report](java-driver-exited-without-a-report.md)
 - [Timed-out Java acquisitions stayed queued](java-futures-not-withdrawn.md)
 - [Java's interruption of a lost campaign waited for the application's stages](java-interruption-behind-stages.md)

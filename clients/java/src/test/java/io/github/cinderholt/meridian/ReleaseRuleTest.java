@@ -9,6 +9,7 @@ import io.github.cinderholt.meridian.MeridianException.Code;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +30,35 @@ class ReleaseRuleTest extends ServerFixture {
     new Thread(holder::close).start();
     try (Grant successor = client.createSession().acquire(path)) {
       assertDelayedSince(startedAt);
+    }
+  }
+
+  /** A blocked listener delays the next, as thousands of thread starts delay an onEnd stage. */
+  @Test
+  void closeLeavesLockToExpireWhileItsNoticeIsQueued() throws Exception {
+    CompletableFuture<Void> unblocked = new CompletableFuture<>();
+    Session holder = client.createSession();
+    Grant grant = holder.acquire(path);
+    grant.addEndListener(cause -> unblocked.join());
+    grant.addEndListener(cause -> {});
+    try {
+      holder.close();
+      assertTrue(client.get(path).held());
+    } finally {
+      unblocked.complete(null);
+    }
+  }
+
+  @Test
+  void stopTimeoutOfCloseStartsAtTheLastNotice() throws Exception {
+    CompletableFuture<Long> notifiedAt = new CompletableFuture<>();
+    Session holder = client.createSession();
+    Grant grant = holder.acquire(path);
+    grant.addEndListener(cause -> LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(250)));
+    grant.addEndListener(cause -> notifiedAt.complete(System.nanoTime()));
+    new Thread(holder::close).start();
+    try (Grant successor = client.createSession().acquire(path)) {
+      assertDelayedSince(notifiedAt.get());
     }
   }
 

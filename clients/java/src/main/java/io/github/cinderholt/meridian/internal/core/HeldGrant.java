@@ -10,6 +10,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -44,6 +46,11 @@ public final class HeldGrant implements Grant, NamespaceSession.Dependent {
 
   private volatile MeridianException endCause;
   private volatile boolean isNoticeCounted;
+
+  /** Counts the listeners and futures of the grant's end that have not started. */
+  private final AtomicInteger unstartedNoticeCount = new AtomicInteger();
+
+  private volatile long lastNoticeAt;
   private Outcome<Void> release;
   private Duration stopTimeout = DEFAULT_STOP_TIMEOUT;
   private volatile BooleanSupplier isWorkRunning = () -> false;
@@ -172,8 +179,9 @@ public final class HeldGrant implements Grant, NamespaceSession.Dependent {
     Objects.requireNonNull(listener, "listener");
     Notifier listeners = scheduler.getListeners();
     listeners.startThread();
+    unstartedNoticeCount.incrementAndGet();
     Consumer<MeridianException> postNotice =
-        cause -> listeners.postNotice(() -> listener.accept(new MeridianException(cause)));
+        cause -> listeners.postNotice(() -> listener.accept(startNotice(cause)));
     scheduler.runLocked(() -> addLockedEndListener(postNotice));
   }
 
@@ -187,7 +195,14 @@ public final class HeldGrant implements Grant, NamespaceSession.Dependent {
       isNoticeCounted = true;
       notice = EndStages.countNotice(notice);
     }
-    return notice.thenApply(MeridianException::new);
+    unstartedNoticeCount.incrementAndGet();
+    return notice.thenApply(this::startNotice).copy(); // A cancellation must not skip that stage.
+  }
+
+  private MeridianException startNotice(MeridianException cause) {
+    lastNoticeAt = BootClock.now();
+    unstartedNoticeCount.decrementAndGet();
+    return new MeridianException(cause);
   }
 
   @Override
@@ -231,15 +246,33 @@ public final class HeldGrant implements Grant, NamespaceSession.Dependent {
   @Override
   public Optional<Outcome<Void>> startCloseDelay() {
     if (!stopTimeout.isZero()) {
-      closeDelay = new Outcome<Void>(scheduler).limitTime(stopTimeout);
-      closeDelay.addListener(
-          (value, timeout) -> {
-            if (timeout != null && isWorkRunning.getAsBoolean()) {
-              namespaceSession.abandon(endCause);
-            }
-          });
+      closeDelay = new Outcome<>(scheduler);
+      scheduleForClose(TimeUnit.MILLISECONDS.convert(stopTimeout), this::extendCloseDelay);
     }
     return Optional.ofNullable(closeDelay);
+  }
+
+  /** The stop timeout counts from the last notice, which can wait for a thread. */
+  private void extendCloseDelay() {
+    if (unstartedNoticeCount.get() > 0) {
+      finishCloseDelay(true);
+    } else {
+      long elapsedMs = lastNoticeAt == 0 ? Long.MAX_VALUE : BootClock.now() - lastNoticeAt;
+      long delayMs = Math.max(TimeUnit.MILLISECONDS.convert(stopTimeout) - elapsedMs, 0);
+      scheduleForClose(delayMs, () -> finishCloseDelay(isWorkRunning.getAsBoolean()));
+    }
+  }
+
+  private void finishCloseDelay(boolean mayBeWorking) {
+    if (mayBeWorking) {
+      namespaceSession.abandon(endCause);
+    }
+    closeDelay.succeed(null);
+  }
+
+  private void scheduleForClose(long delayMs, Runnable action) {
+    Scheduler.Timer timer = scheduler.schedule(delayMs, action);
+    closeDelay.addListener((value, error) -> Scheduler.Timer.cancel(timer));
   }
 
   /** Like {@link #releaseTo}, for callers that hold the mutex. */
