@@ -170,9 +170,13 @@ func (r *nodeReplacer) observeCluster(ctx context.Context) (view *replacement.Vi
 		}
 	}
 	for _, group := range view.ListGroups(r.NewNode) {
-		if view.Leaders[group], err = getLeaderStatus(ctx, r.invocation, group); err != nil {
+		leader, err := getLeaderStatus(ctx, r.invocation, group)
+		if errors.Is(err, client.ErrUnavailable) || errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+			break // The group may need the new node's start in order to recover.
+		} else if err != nil {
 			return nil, err
 		}
+		view.Leaders[group] = leader
 	}
 	return view, nil
 }

@@ -24,6 +24,9 @@ func DescribeGroup(group string) string {
 // planMembers changes one group after another, but first checks them all. It returns Finish once no quorum needs the old node.
 func (p *Planner) planMembers(v *View) (step Step, err error) {
 	for _, group := range v.ListGroups(p.NewNode) {
+		if v.Leaders[group] == nil {
+			return newWait("the leader of %s to answer", DescribeGroup(group)), nil
+		}
 		next, err := p.planGroup(v, group)
 		if err != nil {
 			return Step{}, err

@@ -51,7 +51,7 @@ type View struct {
 	Directory *meridianv1.Directory
 	// File is nil if the operator edits the configuration.
 	File *config.Config
-	// Leaders has the status of the leader of each group in ListGroups of the new node.
+	// Leaders has the status of the leader of each group in ListGroups of the new node, up to the first that does not answer.
 	Leaders map[string]*meridianv1.ConsensusStatus
 }
 

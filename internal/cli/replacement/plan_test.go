@@ -114,6 +114,8 @@ func TestPlanStep(t *testing.T) {
 		"no reload":          {view: newView(before), change: func(v *View) { deleteTable(v, newNode) }, expected: AnnounceNewNode},
 		"partial reload":     {view: newView(before), change: func(v *View) { v.DifferingNodes = []string{"b"} }, expected: AnnounceNewNode},
 		"new node is down":   {view: newView(before, newNode, oldNode), expected: StartNewNode},
+		"no leader yet":      {view: newView(before, newNode, oldNode), change: func(v *View) { clear(v.Leaders) }, expected: StartNewNode},
+		"no leader":          {view: newView(before, oldNode), change: func(v *View) { clear(v.Leaders) }, expected: Wait},
 		"old node is down":   {view: newView(before, oldNode), expected: RemoveMember},
 		"gateway is cut":     {view: newView(before), change: func(v *View) { v.AnsweringNodes = after }, expected: AddMember},
 		"leader is cut":      {view: newView(before), change: func(v *View) { v.Leaders[group].UnresponsiveVoters = []string{oldNode} }, expected: AddMember},
