@@ -21,6 +21,7 @@ export succession_parameters=''
 export successors_parameters='IS_VOTER'
 export inheritance_parameters='SIZE RESTARTS REQUESTS'
 export retirement_parameters='NEW_DURATION'
+export advance_parameters='MAX_EPOCH'
 export extension_parameters='DURATION'
 export reopening_parameters='MAX_EPOCH'
 export transfers_parameters='TTL'
@@ -161,6 +162,9 @@ retirement 0                 3
 retirement RETIRE_RENEWED    2
 retirement RETIRE_DURATION   1
 retirement RENEWAL_FROM_READ 2
+advance 0                    2
+advance ADVANCE_CHANGED_SETS 2
+advance ADVANCE_QUORUM       2
 extension 0                 3
 extension EXTEND_UNBROKEN   2
 extension EXTEND_MACHINE    2
@@ -274,6 +278,8 @@ logs REGISTERED_BEFORE_FINISH 3
 logs NO_RETURN_AFTER_REPORT   3
 logs REGISTER_AFTER_ROUND     3
 logs UNLISTED_REPORTS_LAST    3
+logs ABANDON_LISTED           3
+logs ABANDON_UNREGISTERED     3
 delegation 0                    2 2 4 0 0 1
 delegation 0                    1 1 4 0 0 1
 delegation 0                    2 1 4 1 0 0

@@ -10,6 +10,8 @@
 #define NO_RETURN_AFTER_REPORT   2
 #define REGISTER_AFTER_ROUND     3
 #define UNLISTED_REPORTS_LAST    4
+#define ABANDON_LISTED           5
+#define ABANDON_UNREGISTERED     6
 
 #ifndef OMIT
 #define OMIT 0
@@ -44,6 +46,9 @@ end:
        :: applied[g] != l || applied_id[g] != logs[l].id ->
           if
           :: !HAS(logs[l].registered, g) && GUARD(NO_RETURN_AFTER_REPORT, !HAS(logs[l].reported, g)) ->
+             applied[g] = l; applied_id[g] = logs[l].id; serving[g] = false
+          :: applied[g] != l && HAS(logs[l].registered, g) && GUARD(ABANDON_LISTED, HAS(LISTED_GROUPS(applied[g]), g)) &&
+               GUARD(ABANDON_UNREGISTERED, !HAS(logs[applied[g]].sent_registrations, g)) && !HAS(logs[applied[g]].registered, g) ->
              applied[g] = l; applied_id[g] = logs[l].id; serving[g] = false
           :: else -> /* The group contradicts the log, which starts again with a new ID. */
              if

@@ -24,3 +24,6 @@ const MinimumHoldVersion = 5
 
 // FastPolicyVersion is the first format version with POLICY_FAST.
 const FastPolicyVersion = 5
+
+// GroupReturnVersion is the first format version in which a group can return from another log or branch without restarting the log.
+const GroupReturnVersion = 6

@@ -138,6 +138,7 @@ func (r *Replica) addUnbarredMachines(status *meridianv1.NodeStatus, now clock.I
 func (r *Replica) describeContradiction(current *meridianv1.Directory) *peerpb.RecoveryReport {
 	view := r.state.View()
 	report := &peerpb.RecoveryReport{Contradicted: directory.GetPosition(current).ToMessage(), VoterMembers: view.VoterMembers}
+	report.IsReverted = r.isOnLostBranch(current)
 	for _, group := range view.Groups {
 		report.AppliedGroups = append(report.AppliedGroups, &meridianv1.Group{Name: group.Name, Members: group.Members})
 	}

@@ -40,6 +40,9 @@ func (r *Replica) registerLog(now clock.Instant) {
 	if group.LogId == 0 && len(directory.ListAwaitedGroups(r.state.View().Recovery)) > 0 { // Guard REGISTER_AFTER_ROUND.
 		return
 	}
+	if group.LogId == 0 && r.mustOutlastEarlierReport(now) { // Guard REPORTED_HISTORY.
+		return
+	}
 	registration := &peerpb.LogRegistration{
 		Group: r.group, LogId: r.state.LogID(), ReplacedLogId: group.LogId,
 		HistoryId: r.state.HistoryID(), ReplacedHistoryId: group.HistoryId, HistoryAgeMs: r.getHistoryAge(now),

@@ -23,6 +23,7 @@ type viewState struct {
 	change     logChange
 	// awaitedSliceCount is the value of Counters.TableSlices after the last queued command.
 	awaitedSliceCount uint64
+	earlierReportWait recoveryBarrier
 }
 
 // applyDirectory logs this group's part of the newest directory. One that does not
@@ -38,12 +39,18 @@ func (r *Replica) applyDirectory() {
 	case !r.directory.IsConfirmedSince(r.leadership.startedAt): // Guard CONFIRMED_SWITCH.
 		r.directory.RequestConfirmation()
 		return
+	case r.mayAbandonLog(newest), r.isOnLostBranch(newest) && newest.Recovery.GetFollowsGroupRevert(): // Guard REVERT_AFTER_ROUND.
+		r.returnToLog(newest)
+		return
 	case r.contradictsDirectory(newest): // Guard APPLY_DESCENDANT.
 		if !r.ignoresLog(newest) { // Guard RECOVERING_LOG.
 			r.sendRecoveryReport(r.describeContradiction(newest))
 		}
 		return
 	case !r.mayLeaveLog(newest.LogId): // Guard MEMBERS_CONFIRM_LOG.
+		return
+	case view.queued.Index != 0 && newest.LogId != view.queued.LogID && r.isNamedBy(newest) && r.leadership.version >= lockstate.ContinuedHistoryVersion:
+		r.returnToLog(newest) // An unproven leader could otherwise continue that history without its tables.
 		return
 	}
 	view.queued, view.change = directory.GetPosition(newest), logChange{}
@@ -118,7 +125,7 @@ func (r *Replica) mustRepeatReport() bool {
 
 // reportRecovery tells the global leader that the group has applied a round of recovery.
 func (r *Replica) reportRecovery() {
-	if (r.isAwaitedByRecovery() || r.mustRepeatReport()) && len(r.listBlockingVoters()) == 0 {
+	if (r.isAwaitedByRecovery() || r.mustRepeatReport()) && !r.isStartingHistory() && len(r.listBlockingVoters()) == 0 {
 		recovery := r.state.View().Recovery.CloneVT()
 		recovery.TokenFloor = max(recovery.TokenFloor, r.member.TokenLimit()) // The store that knew of those tokens may be gone.
 		r.sendRecoveryReport(&peerpb.RecoveryReport{Recovery: recovery})
@@ -131,7 +138,7 @@ func (r *Replica) sendRecoveryReport(report *peerpb.RecoveryReport) {
 		return
 	}
 	view.reportedAt, report.BarredNodes, report.Challenge = now, r.listBarredNodes(now), r.acceptor.reportChallenge
-	report.Group = &meridianv1.RecoveryGroup{Name: r.group, Intact: r.isRegistered() && (report.Contradicted != nil || r.mayReportRecovery())}
+	report.Group = &meridianv1.RecoveryGroup{Name: r.group, HistoryId: r.state.HistoryID(), Intact: r.isRegistered() && (report.Contradicted != nil || r.mayReportRecovery())}
 	report.BarredMachines, report.SupportsFastLease = r.describeBarredMachines(now), r.supportsFastLease()
 	for _, lease := range r.state.Group().GetLeases() {
 		if r.getLeaseRemainder(lease.Policy, now) > 0 {

@@ -192,6 +192,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Tests that excused too much](loosened-tests.md)
 - [`meridian lock` reported a command that it had not started as terminated](loss-before-the-command.md)
 - [A lock that was lost during `--min-hold` let its job run twice, silently](loss-during-min-hold.md)
+- [Two lost regions blocked the replacement of a node](lost-regions-blocked-a-replacement.md)
 - [A lowered drift bound that did not apply](lowered-clock-drift.md)
 - [Clients searched for a lowered maximum TTL at each acquisition](lowered-maximum-ttl-was-searched.md)
 - [Many election sets stalled a group](many-election-sets-stalled-a-group.md)
@@ -228,6 +229,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Old voters returned beside a restored cluster](old-voters-after-restore.md)
 - [One entry activated every copy](one-entry-activated-every-copy.md)
 - [One entry could change any number of records](one-entry-changed-unbounded-records.md)
+- [One group's return ended every region's locks](one-group-restarted-the-global-log.md)
 - [One identity could fill the audit log, and block every operator](one-identity-filled-the-audit-log.md)
 - [One expired gateway behind a load balancer ended electors](one-rejected-gateway-ended-waits.md)
 - [One sender could take all of a shared limit](one-sender-took-a-shared-limit.md)
@@ -256,6 +258,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [The command line of 0.5.0 reported an aborted deletion as done](previous-cli-reports-aborted-deletion.md)
 - [A move's source renewed a session that was closed at the next owner](previous-owner-renewed-a-closed-session.md)
 - [A previous owner reported a live session as expired](previous-owner-reports-expiry.md)
+- [After 257 deletions, every new namespace delayed minimum holds](pruned-tombstones-delayed-minimum-holds.md)
 - [Pushed states kept a stalled watch current](pushed-input-kept-watches-current.md)
 - [Bursts of Python campaigns and terms blocked the renewals](python-bursts-block-renewals.md)
 - [A lost asyncio campaign kept working after a library discarded its cancellation](python-cancellation-discarded-by-libraries.md)
@@ -296,6 +299,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Rejected revocations, resignations and tries took effect](rejected-election-calls-take-effect.md)
 - [A rejected list change ended terms](rejected-list-change.md)
 - [Rejected waiters exhausted a gateway's memory](rejected-waiters-exhausted-a-gateway.md)
+- [A new group needed an attestation after a power failure during a rejoin](rejoin-of-an-unrecorded-group.md)
 - [The agent released a lock while the holder's child still worked](release-on-exit-is-opt-in.md)
 - [A released term was the holder again after a move](released-term-reappears-in-upgrade.md)
 - [`member remove --global` failed just after `member add`](removal-just-after-an-addition.md)
@@ -305,6 +309,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [The answer to a repeated acquire delivered a grant that was about to end](repeated-acquire-delivered-an-ending-grant.md)
 - [A repeated forced release reported a held lock as free](repeated-forced-release-reported-a-free-lock.md)
 - [Restoring two returned replicas does not end their wait](repeated-restore-needs-an-attestation.md)
+- [node replace blocked a group's recovery, and waited for it](replacement-awaited-a-leaderless-group.md)
 - [`node replace` waited forever for a node whose name had a certificate](replacement-with-a-used-name.md)
 - [A restart deleted a history by its former retention](replayed-history-retention.md)
 - [Reports of abandoned calls multiplied writes](reports-multiplied-writes.md)

@@ -14,10 +14,6 @@ func TestPinnedNamespaceServesAfterALateAttestationOfTheRestoredReplica(t *testi
 	expectSimulatedFailure(t, simulation.LateAttestationOfRestoredReplica, "the history of a is not registered")
 }
 
-func TestUnrecordedGroupRecoversFromAPowerFailureDuringARejoin(t *testing.T) {
-	expectSimulatedFailure(t, simulation.RejoinOfUnrecordedGroup, `is recovering \(awaited: \[\], unverified: \[spare\d\]\)`)
-}
-
 func TestGroupRecoversAfterARevertToAReplacedStore(t *testing.T) {
 	expectSimulatedFailure(t, simulation.RevertToReplacedStore, `is recovering \(awaited: \[a\d\], unverified: \[a\d\]\)`)
 }

@@ -1,24 +1,21 @@
 package simulation
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/cinderholt/meridian/internal/client/clientcore"
-	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/observability/clusterstatus"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 )
 
 // These scenarios are elements of KnownIssues in which a new table lacks what an earlier one knew.
 var (
-	MinimumHoldAfterManyDeletions = Scenario{"minimum-hold-after-many-deletions", runMinimumHoldAfterManyDeletions}
-	CrashedSetAfterTakeover       = Scenario{"crashed-set-after-takeover", runCrashedSetAfterTakeover}
+	CrashedSetAfterTakeover = Scenario{"crashed-set-after-takeover", runCrashedSetAfterTakeover}
 )
 
 func init() {
-	KnownIssues = append(KnownIssues, MinimumHoldAfterManyDeletions, CrashedSetAfterTakeover)
+	KnownIssues = append(KnownIssues, CrashedSetAfterTakeover)
 }
 
 // requestWithMinimumHold asks for scriptLock in region b, with a minimum hold of 1 h.
@@ -30,32 +27,6 @@ func (s *simulation) requestWithMinimumHold(namespace string, waits bool) *lockR
 	})
 	s.runFor(time.Second)
 	return request
-}
-
-// runMinimumHoldAfterManyDeletions creates a namespace with a new name, before and after more deletions than the directory remembers.
-//
-// Expected: both grant a minimum hold at once.
-func runMinimumHoldAfterManyDeletions(s *simulation) {
-	const deletionCount = 257
-	s.configureScript(1, 1, 1)
-	s.startScript()
-	create := func(name string) {
-		s.createNamespace(name)
-		s.waitForCondition("the namespace has an owner", func() bool { return directory.FindNamespace(s.directory, name).GetGroup() != "" })
-	}
-	create("before")
-	s.runFor(time.Second)
-	s.expectGranted(s.requestWithMinimumHold("before", false))
-	for index := range deletionCount {
-		name := fmt.Sprint("deleted", index)
-		create(name)
-		s.deleteNamespace(name)
-		s.waitForCondition("the namespace is deleted", func() bool { return directory.FindNamespace(s.directory, name) == nil })
-	}
-	create("after")
-	s.runFor(2 * scriptDuration)
-	request := s.requestWithMinimumHold("after", false)
-	s.recordKnownIssue(request.grant != nil, "the first epoch is %d, and the acquisition fails: %v", directory.FindNamespace(s.directory, "after").Epoch, request.client.lastError)
 }
 
 // takeOverAndHeal leaves the namespace in another region than a, with a new table.

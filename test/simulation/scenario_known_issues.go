@@ -15,7 +15,7 @@ const CheckKnownIssue = "known issue"
 var KnownIssues = []Scenario{
 	LongStopDuringSplit, LongStopOfPinnedGroup, RebootedPeersWithMachinesDown, LateAttestationOfRestoredReplica,
 	TakeoverAfterGroupRebuild, TakeoverBesideStalledGroup, TakeoverAfterLongStopOfVoters, RecoveryWithWrongWallClocks,
-	RejoinOfUnrecordedGroup, RevertToReplacedStore,
+	RevertToReplacedStore,
 }
 
 // startDefaultTimingScript starts regionCount regions, each with three machines that have every role.

@@ -419,9 +419,14 @@ type Recovery struct {
 	// How long a grant can outlast the report of its group.
 	WaitMs uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// At least every token that is known from a backup or a report.
-	TokenFloor    int64 `protobuf:"varint,5,opt,name=token_floor,json=tokenFloor,proto3" json:"token_floor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TokenFloor int64 `protobuf:"varint,5,opt,name=token_floor,json=tokenFloor,proto3" json:"token_floor,omitempty"`
+	// The log has lost no entry. A group that was reverted to a lost branch has caused the recovery,
+	// and a group that is not intact may discard such a view. From version 6.
+	FollowsGroupRevert bool `protobuf:"varint,6,opt,name=follows_group_revert,json=followsGroupRevert,proto3" json:"follows_group_revert,omitempty"`
+	// Until this round, every directory of the log has awaited a report, so no group has tried to register. From version 6.
+	PrecedesRegistrations bool `protobuf:"varint,7,opt,name=precedes_registrations,json=precedesRegistrations,proto3" json:"precedes_registrations,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -489,6 +494,20 @@ func (x *Recovery) GetTokenFloor() int64 {
 	return 0
 }
 
+func (x *Recovery) GetFollowsGroupRevert() bool {
+	if x != nil {
+		return x.FollowsGroupRevert
+	}
+	return false
+}
+
+func (x *Recovery) GetPrecedesRegistrations() bool {
+	if x != nil {
+		return x.PrecedesRegistrations
+	}
+	return false
+}
+
 type RecoveryGroup struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -499,8 +518,10 @@ type RecoveryGroup struct {
 	Intact bool `protobuf:"varint,4,opt,name=intact,proto3" json:"intact,omitempty"`
 	// The leases that were running when an intact group reported.
 	RunningPolicies []Policy `protobuf:"varint,5,rep,packed,name=running_policies,json=runningPolicies,proto3,enum=meridian.v1.Policy" json:"running_policies,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The group's Group.history_id when it reported. From version 6.
+	HistoryId     uint64 `protobuf:"fixed64,6,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryGroup) Reset() {
@@ -566,6 +587,13 @@ func (x *RecoveryGroup) GetRunningPolicies() []Policy {
 		return x.RunningPolicies
 	}
 	return nil
+}
+
+func (x *RecoveryGroup) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
 }
 
 type Voter struct {
@@ -1251,7 +1279,9 @@ type Namespace struct {
 	// Set while the namespace records its grants. From version 5.
 	History *HistorySettings `protobuf:"bytes,260,opt,name=history,proto3" json:"history,omitempty"`
 	// For operators only: no decision depends on it. From version 5.
-	LastTakeover  *TakeoverRecord `protobuf:"bytes,340,opt,name=last_takeover,json=lastTakeover,proto3" json:"last_takeover,omitempty"`
+	LastTakeover *TakeoverRecord `protobuf:"bytes,340,opt,name=last_takeover,json=lastTakeover,proto3" json:"last_takeover,omitempty"`
+	// The epoch before the first owner, if no earlier namespace with this name can have left a minimum hold. From version 6.
+	InitialEpoch  uint64 `protobuf:"varint,360,opt,name=initial_epoch,json=initialEpoch,proto3" json:"initial_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1452,6 +1482,13 @@ func (x *Namespace) GetLastTakeover() *TakeoverRecord {
 		return x.LastTakeover
 	}
 	return nil
+}
+
+func (x *Namespace) GetInitialEpoch() uint64 {
+	if x != nil {
+		return x.InitialEpoch
+	}
+	return 0
 }
 
 // TakeoverRecord describes the end of an ownership without a planned move.
@@ -1884,20 +1921,24 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\x06Branch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x02 \x01(\x04R\tlastIndex\"\xa6\x01\n" +
+	"last_index\x18\x02 \x01(\x04R\tlastIndex\"\x8f\x02\n" +
 	"\bRecovery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\tverifying\x18\x02 \x01(\bR\tverifying\x122\n" +
 	"\x06groups\x18\x03 \x03(\v2\x1a.meridian.v1.RecoveryGroupR\x06groups\x12\x17\n" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12\x1f\n" +
 	"\vtoken_floor\x18\x05 \x01(\x03R\n" +
-	"tokenFloor\"\xaf\x01\n" +
+	"tokenFloor\x120\n" +
+	"\x14follows_group_revert\x18\x06 \x01(\bR\x12followsGroupRevert\x125\n" +
+	"\x16precedes_registrations\x18\a \x01(\bR\x15precedesRegistrations\"\xce\x01\n" +
 	"\rRecoveryGroup\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x1a\n" +
 	"\breported\x18\x03 \x01(\bR\breported\x12\x16\n" +
 	"\x06intact\x18\x04 \x01(\bR\x06intact\x12>\n" +
-	"\x10running_policies\x18\x05 \x03(\x0e2\x13.meridian.v1.PolicyR\x0frunningPolicies\"k\n" +
+	"\x10running_policies\x18\x05 \x03(\x0e2\x13.meridian.v1.PolicyR\x0frunningPolicies\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x06 \x01(\x06R\thistoryId\"k\n" +
 	"\x05Voter\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
@@ -1951,7 +1992,7 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12*\n" +
 	"\x11group_start_index\x18\x03 \x01(\x04R\x0fgroupStartIndex\x12\x16\n" +
-	"\x06weight\x18x \x01(\rR\x06weight\"\xd4\a\n" +
+	"\x06weight\x18x \x01(\rR\x06weight\"\xfa\a\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12+\n" +
@@ -1983,7 +2024,8 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\tsecondary\x18\xd2\x01 \x01(\v2\x16.meridian.v1.SecondaryR\tsecondary\x125\n" +
 	"\x16activated_secondary_id\x18\xd3\x01 \x01(\x06R\x14activatedSecondaryId\x127\n" +
 	"\ahistory\x18\x84\x02 \x01(\v2\x1c.meridian.v1.HistorySettingsR\ahistory\x12A\n" +
-	"\rlast_takeover\x18\xd4\x02 \x01(\v2\x1b.meridian.v1.TakeoverRecordR\flastTakeover\"\xb5\x01\n" +
+	"\rlast_takeover\x18\xd4\x02 \x01(\v2\x1b.meridian.v1.TakeoverRecordR\flastTakeover\x12$\n" +
+	"\rinitial_epoch\x18\xe8\x02 \x01(\x04R\finitialEpoch\"\xb5\x01\n" +
 	"\x0eTakeoverRecord\x12!\n" +
 	"\fsource_group\x18\x01 \x01(\tR\vsourceGroup\x12+\n" +
 	"\x11destination_group\x18\x02 \x01(\tR\x10destinationGroup\x12!\n" +

@@ -106,6 +106,8 @@ func (m *Recovery) CloneVT() *Recovery {
 	r.Verifying = m.Verifying
 	r.WaitMs = m.WaitMs
 	r.TokenFloor = m.TokenFloor
+	r.FollowsGroupRevert = m.FollowsGroupRevert
+	r.PrecedesRegistrations = m.PrecedesRegistrations
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]*RecoveryGroup, len(rhs))
 		for k, v := range rhs {
@@ -133,6 +135,7 @@ func (m *RecoveryGroup) CloneVT() *RecoveryGroup {
 	r.Region = m.Region
 	r.Reported = m.Reported
 	r.Intact = m.Intact
+	r.HistoryId = m.HistoryId
 	if rhs := m.RunningPolicies; rhs != nil {
 		tmpContainer := make([]Policy, len(rhs))
 		copy(tmpContainer, rhs)
@@ -380,6 +383,7 @@ func (m *Namespace) CloneVT() *Namespace {
 	r.ActivatedSecondaryId = m.ActivatedSecondaryId
 	r.History = m.History.CloneVT()
 	r.LastTakeover = m.LastTakeover.CloneVT()
+	r.InitialEpoch = m.InitialEpoch
 	if rhs := m.FailoverRegions; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -683,6 +687,12 @@ func (this *Recovery) EqualVT(that *Recovery) bool {
 	if this.TokenFloor != that.TokenFloor {
 		return false
 	}
+	if this.FollowsGroupRevert != that.FollowsGroupRevert {
+		return false
+	}
+	if this.PrecedesRegistrations != that.PrecedesRegistrations {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -719,6 +729,9 @@ func (this *RecoveryGroup) EqualVT(that *RecoveryGroup) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.HistoryId != that.HistoryId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1131,6 +1144,9 @@ func (this *Namespace) EqualVT(that *Namespace) bool {
 		return false
 	}
 	if !this.LastTakeover.EqualVT(that.LastTakeover) {
+		return false
+	}
+	if this.InitialEpoch != that.InitialEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1552,6 +1568,26 @@ func (m *Recovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PrecedesRegistrations {
+		i--
+		if m.PrecedesRegistrations {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.FollowsGroupRevert {
+		i--
+		if m.FollowsGroupRevert {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.TokenFloor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TokenFloor))
 		i--
@@ -1622,6 +1658,12 @@ func (m *RecoveryGroup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HistoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryId))
+		i--
+		dAtA[i] = 0x31
 	}
 	if len(m.RunningPolicies) > 0 {
 		var pksize2 int
@@ -2295,6 +2337,13 @@ func (m *Namespace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InitialEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InitialEpoch))
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.LastTakeover != nil {
 		size, err := m.LastTakeover.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2947,6 +2996,12 @@ func (m *Recovery) SizeVT() (n int) {
 	if m.TokenFloor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TokenFloor))
 	}
+	if m.FollowsGroupRevert {
+		n += 2
+	}
+	if m.PrecedesRegistrations {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2977,6 +3032,9 @@ func (m *RecoveryGroup) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.HistoryId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3301,6 +3359,9 @@ func (m *Namespace) SizeVT() (n int) {
 	if m.LastTakeover != nil {
 		l = m.LastTakeover.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.InitialEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.InitialEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4132,6 +4193,46 @@ func (m *Recovery) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsGroupRevert", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsGroupRevert = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrecedesRegistrations", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PrecedesRegistrations = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4356,6 +4457,16 @@ func (m *RecoveryGroup) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RunningPolicies", wireType)
 			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6380,6 +6491,25 @@ func (m *Namespace) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 360:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InitialEpoch", wireType)
+			}
+			m.InitialEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InitialEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7885,6 +8015,46 @@ func (m *Recovery) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsGroupRevert", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsGroupRevert = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrecedesRegistrations", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PrecedesRegistrations = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8117,6 +8287,16 @@ func (m *RecoveryGroup) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RunningPolicies", wireType)
 			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10205,6 +10385,25 @@ func (m *Namespace) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 360:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InitialEpoch", wireType)
+			}
+			m.InitialEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InitialEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

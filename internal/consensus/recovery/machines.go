@@ -7,6 +7,7 @@ package recovery
 // Such a member could otherwise help a history that has lost its majority to regain one.
 
 import (
+	"cmp"
 	"slices"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -30,7 +31,7 @@ func (r Record) identifies(node string, machineIDs []uint64) bool {
 // GetMachineID returns the machine on which a leader of term counts node.
 func (m Membership) GetMachineID(node string, term raftlog.Term) uint64 {
 	member := m.findMember(func(member Member) bool { return member.Node == node && !member.IsLearner })
-	if member == nil || m.MachinesTerm.Timeline() != term.Timeline() {
+	if member == nil || m.MachinesTerm == 0 || m.MachinesTerm.Timeline() != term.Timeline() {
 		return machines.Any
 	}
 	return member.MachineID
@@ -56,7 +57,7 @@ func (m Membership) hasJoinedWith(node string, machineIDs []uint64, storeID uint
 
 func (l Local) getStoreID() uint64 {
 	if self := l.Membership.findID(l.MemberID); self != nil {
-		return self.StoreID
+		return cmp.Or(self.StoreID, self.getJoinID()) // A leader gives that ID to a store without one.
 	}
 	return 0
 }

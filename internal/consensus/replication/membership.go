@@ -121,11 +121,11 @@ func (m *Member) receiveJoinRequest(from string, request *peerpb.JoinRequest) {
 		m.proposeMember(&peerpb.Member{Id: request.MemberId, Node: from, Learner: true})
 		return
 	}
-	member.RejoinRequestId, member.RejoinTerm = request.MemberId, m.Term()
-	if member.StoreId != 0 && member.StoreId != request.StoreId {
+	if member.StoreId = cmp.Or(member.StoreId, member.RejoinRequestId, member.Id); member.StoreId != request.StoreId {
 		member.StoreId = request.MemberId
 	}
-	if term := raftlog.Term(membership.MachinesTerm); term != 0 && term.Timeline() != raftlog.Term(m.Term()).Timeline() {
+	member.RejoinRequestId, member.RejoinTerm = request.MemberId, m.Term()
+	if term := raftlog.Term(membership.MachinesTerm); term == 0 || term.Timeline() != raftlog.Term(m.Term()).Timeline() {
 		// The field restricts nothing in this timeline, but shows a later recovery where the node has run.
 		member.MachineId = machines.Any
 		if len(request.MachineIds) > 0 {

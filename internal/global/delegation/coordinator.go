@@ -22,6 +22,7 @@ type Coordinator struct {
 	destroyedGroups conditionTimer[string]
 	renewingLeases  conditionTimer[LeaseID]
 	pendingMoves    conditionTimer[moveKey]
+	pruningPeriods  conditionTimer[uint64]
 	// copyProgressAt has, by source group, the last progress of a table's first copy.
 	copyProgressAt map[string]clock.Instant
 	recoveryTimer  RecoveryTimer
@@ -52,6 +53,7 @@ func NewCoordinator(reports *ReportTable, now clock.Instant) *Coordinator {
 		destroyedGroups:     conditionTimer[string]{},
 		renewingLeases:      conditionTimer[LeaseID]{},
 		pendingMoves:        conditionTimer[moveKey]{},
+		pruningPeriods:      conditionTimer[uint64]{},
 		copyProgressAt:      map[string]clock.Instant{},
 		outdatedGroupRounds: map[string]uint64{},
 		outages:             map[string]outage{},
@@ -106,6 +108,7 @@ func (c *Coordinator) Plan(state *State, cfg *config.Config, membership *peerpb.
 	}
 	p.planFastLeases()
 	p.planResiduals()
+	p.planPruningPeriod()
 	p.planTakeovers()
 	if state.Restoring {
 		p.planRestore(cfg)

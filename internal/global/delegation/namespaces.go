@@ -91,6 +91,7 @@ func (t *transition) pruneTombstones() {
 	isPruned := map[string]bool{}
 	for _, tombstone := range tombstones[:len(tombstones)-maxTombstoneCount] {
 		t.forgetTokenRange(tombstone)
+		t.recordPrunedName(tombstone.Name)
 		isPruned[tombstone.Name] = true
 	}
 	t.Directory.Namespaces = slices.DeleteFunc(t.Directory.Namespaces, func(namespace *meridianv1.Namespace) bool { return isPruned[namespace.Name] })
@@ -111,6 +112,9 @@ func (t *transition) insertNamespace(name string, policy meridianv1.Policy, fail
 		namespace.Epoch, namespace.TokenFloor, namespace.TokenLimit = tombstone.Epoch, tombstone.TokenFloor, tombstone.TokenLimit
 		t.Directory.Namespaces[index] = namespace
 	} else {
+		if !t.mayHavePrunedName(name) { // Guard PRUNED_NAME.
+			namespace.InitialEpoch = namespace.Epoch
+		}
 		t.Directory.Namespaces = slices.Insert(t.Directory.Namespaces, index, namespace)
 	}
 	return namespace, nil

@@ -44,6 +44,8 @@ func (p *planner) planLease(group *meridianv1.Group, lease *meridianv1.Lease) {
 		p.addCommand(&Command_RetireTerms{newTarget()})
 	case p.state.mayReopenLease(lease) && p.needsNewEpoch(id, lease):
 		p.addCommand(&Command_ReopenLease{newTarget()})
+	case p.state.mayAdvanceTerms(lease) && p.isAdvanceDue(group, lease):
+		p.addCommand(&Command_AdvanceTerms{newTarget()})
 	}
 }
 
@@ -112,9 +114,11 @@ func (p *planner) needsNewEpoch(id LeaseID, lease *meridianv1.Lease) bool {
 // terms contains an acceptor that has left the previous epoch and outlasted its
 // promises to it. Guard RETIRE_EXPIRED.
 func (p *planner) havePreviousPromisesExpired(id LeaseID, lease *meridianv1.Lease) bool {
-	return quorum.IntersectsEveryQuorum(lease.PreviousTerms, func(sender quorum.AcceptorID) bool {
-		return p.reports.findPromise(sender, id, protocol.LeaseEpoch(lease.Epoch)).GetPreviousExpired() || p.isAcceptorAttested(sender)
-	})
+	return quorum.IntersectsEveryQuorum(lease.PreviousTerms, func(sender quorum.AcceptorID) bool { return p.hasLeftPreviousTerms(sender, id, lease) })
+}
+
+func (p *planner) hasLeftPreviousTerms(sender quorum.AcceptorID, id LeaseID, lease *meridianv1.Lease) bool {
+	return p.reports.findPromise(sender, id, protocol.LeaseEpoch(lease.Epoch)).GetPreviousExpired() || p.isAcceptorAttested(sender)
 }
 
 func (p *planner) isAcceptorAttested(id quorum.AcceptorID) bool {

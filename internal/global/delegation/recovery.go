@@ -74,8 +74,9 @@ func (t *transition) startTerm(command *StartTermCommand) {
 	case !t.hasLogID():
 		t.startLog()
 	case command.Unproven, isUpgraded: // Guard VERIFY_HISTORY.
+		followsGroupRevert := command.FollowsGroupRevert && (t.Directory.Recovery == nil || t.Directory.Recovery.FollowsGroupRevert) // Guard REVERT_PROVEN_LOG.
 		t.startRound(true)
-		t.ConfiguredGroups = command.ConfiguredGroups
+		t.ConfiguredGroups, t.Directory.Recovery.FollowsGroupRevert = command.ConfiguredGroups, followsGroupRevert
 	}
 }
 
@@ -90,7 +91,10 @@ func (t *transition) startRound(isVerifying bool) {
 	if !isVerifying {
 		directory.MergeRecovery(recovery, &meridianv1.Recovery{Groups: t.ConfiguredGroups})
 	}
-	t.HasNoPredecessor = t.HasNoPredecessor && !t.hasLogID() // Lost entries may have finished the first round.
+	// The entry that completes a verifying round also starts the next, so no group applies it as complete.
+	previous := t.Directory.Recovery
+	recovery.PrecedesRegistrations = previous.GetPrecedesRegistrations() && (t.IsFrozen() || previous.Verifying) // Guard ABANDON_EARLIER_ROUND.
+	t.HasNoPredecessor = t.HasNoPredecessor && !t.hasLogID()                                                     // Lost entries may have finished the first round.
 	t.Directory.Recovery, t.ConfiguredGroups = recovery, nil
 	t.Directory.VoterMembers = nil // Guard ERASE_VOTERS: this history may run on other machines.
 	t.endAllSecondaries()          // Guard RECOVERY_ENDS_SECONDARY.
@@ -108,7 +112,7 @@ func (s *State) listAttestedGroups() []*meridianv1.RecoveryGroup {
 func (t *transition) startLog() {
 	t.clearOwners(func(*meridianv1.Namespace) bool { return false })
 	t.startRound(false)
-	t.Directory.LogId = t.Directory.Recovery.Id
+	t.Directory.LogId, t.Directory.Recovery.PrecedesRegistrations = t.Directory.Recovery.Id, t.Version >= directory.GroupReturnVersion
 	for _, group := range t.Directory.Groups {
 		group.LogId, group.HistoryId = 0, 0
 		eraseMachines(group)
@@ -150,6 +154,9 @@ func (t *transition) applyRecoveryReport(report *peerpb.RecoveryReport) *Rejecti
 	}
 	group := directory.FindRecoveryGroup(t.Directory.Recovery, report.Group.Name)
 	group.Reported, group.Intact, group.RunningPolicies = true, report.Group.Intact, slices.Clone(report.Group.RunningPolicies)
+	if t.Version >= directory.GroupReturnVersion {
+		group.HistoryId = report.Group.HistoryId
+	}
 	t.HasNoPredecessor = t.HasNoPredecessor && report.Recovery.TokenFloor <= t.Directory.Recovery.TokenFloor // A higher one is a predecessor's.
 	directory.MergeRecovery(t.Directory.Recovery, report.Recovery)
 	if report.SupportsFastLease && !t.Directory.Recovery.Verifying { // The end of the round assigns fast namespaces to their home groups.
@@ -189,6 +196,7 @@ func (t *transition) concludeVerification() {
 			slices.Contains(directory.FindRecoveryGroup(recovery, namespace.Group).GetRunningPolicies(), namespace.Policy) // Guard KEEP_RUNNING.
 	})
 	t.startRound(false)
+	t.Directory.Recovery.FollowsGroupRevert = recovery.FollowsGroupRevert
 }
 
 func (t *transition) finishRestore(command *FinishRestoreCommand) *Rejection {

@@ -38,7 +38,7 @@ func listEditedNames(command *Command) (names []string, isBounded bool) {
 		}
 		return names, true
 	case *Command_Revoke, *Command_ReinstateLease, *Command_RetireTerms, *Command_ReopenLease, *Command_SetRoundTrips,
-		*Command_ResetLapseCount, *Command_AdvanceResiduals, *Command_ConfirmSource:
+		*Command_ResetLapseCount, *Command_AdvanceResiduals, *Command_ConfirmSource, *Command_AdvanceTerms, *Command_EndPruningPeriod:
 		return nil, true
 	default:
 		return nil, false

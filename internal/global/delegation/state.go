@@ -172,6 +172,10 @@ func (t *transition) applyCommand(command *Command) *Rejection {
 		return t.retireTerms(action.RetireTerms)
 	case *Command_ReopenLease:
 		return t.reopenLease(action.ReopenLease)
+	case *Command_AdvanceTerms:
+		return t.advanceTerms(action.AdvanceTerms)
+	case *Command_EndPruningPeriod:
+		return t.endPruningPeriod(action.EndPruningPeriod)
 	case *Command_StartMove:
 		return t.startAutomaticMove(action.StartMove)
 	case *Command_AbortMove:

@@ -61,8 +61,12 @@ type State struct {
 	MayLackLongNamespaces bool `protobuf:"varint,200,opt,name=may_lack_long_namespaces,json=mayLackLongNamespaces,proto3" json:"may_lack_long_namespaces,omitempty"`
 	// What is added to the wall clock to get a token, if the tokens started ahead of it. From version 6.
 	TokenClockOffset int64 `protobuf:"varint,240,opt,name=token_clock_offset,json=tokenClockOffset,proto3" json:"token_clock_offset,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The deleted namespaces that the directory no longer lists, while they may have a minimum hold. Oldest first. From version 6.
+	PrunedNames []*PrunedNames `protobuf:"bytes,241,rep,name=pruned_names,json=prunedNames,proto3" json:"pruned_names,omitempty"`
+	// The number of periods by which pruned_names has aged. From version 6.
+	PruningPeriod uint64 `protobuf:"varint,242,opt,name=pruning_period,json=pruningPeriod,proto3" json:"pruning_period,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -214,6 +218,84 @@ func (x *State) GetTokenClockOffset() int64 {
 	return 0
 }
 
+func (x *State) GetPrunedNames() []*PrunedNames {
+	if x != nil {
+		return x.PrunedNames
+	}
+	return nil
+}
+
+func (x *State) GetPruningPeriod() uint64 {
+	if x != nil {
+		return x.PruningPeriod
+	}
+	return 0
+}
+
+// PrunedNames has the names whose tombstones were pruned in one period.
+type PrunedNames struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The value of State.pruning_period then.
+	Period uint64 `protobuf:"varint,1,opt,name=period,proto3" json:"period,omitempty"`
+	// Sorted.
+	Hashes []uint64 `protobuf:"fixed64,2,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
+	// Any other name may have been pruned too.
+	IsIncomplete  bool `protobuf:"varint,3,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrunedNames) Reset() {
+	*x = PrunedNames{}
+	mi := &file_internal_global_delegation_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrunedNames) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrunedNames) ProtoMessage() {}
+
+func (x *PrunedNames) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_global_delegation_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrunedNames.ProtoReflect.Descriptor instead.
+func (*PrunedNames) Descriptor() ([]byte, []int) {
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PrunedNames) GetPeriod() uint64 {
+	if x != nil {
+		return x.Period
+	}
+	return 0
+}
+
+func (x *PrunedNames) GetHashes() []uint64 {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+func (x *PrunedNames) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
+}
+
 type UnlistedNodeRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  *peerpb.UnlistedNode   `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -225,7 +307,7 @@ type UnlistedNodeRecord struct {
 
 func (x *UnlistedNodeRecord) Reset() {
 	*x = UnlistedNodeRecord{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[1]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -237,7 +319,7 @@ func (x *UnlistedNodeRecord) String() string {
 func (*UnlistedNodeRecord) ProtoMessage() {}
 
 func (x *UnlistedNodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[1]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -250,7 +332,7 @@ func (x *UnlistedNodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlistedNodeRecord.ProtoReflect.Descriptor instead.
 func (*UnlistedNodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *UnlistedNodeRecord) GetNode() *peerpb.UnlistedNode {
@@ -307,6 +389,8 @@ type Command struct {
 	//	*Command_ConfirmSource
 	//	*Command_ReopenLease
 	//	*Command_SetSecondaries
+	//	*Command_AdvanceTerms
+	//	*Command_EndPruningPeriod
 	Action        isCommand_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -314,7 +398,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[2]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +410,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[2]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +423,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Command) GetVersion() uint32 {
@@ -629,6 +713,24 @@ func (x *Command) GetSetSecondaries() *SetSecondariesCommand {
 	return nil
 }
 
+func (x *Command) GetAdvanceTerms() *LeaseEpoch {
+	if x != nil {
+		if x, ok := x.Action.(*Command_AdvanceTerms); ok {
+			return x.AdvanceTerms
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetEndPruningPeriod() uint64 {
+	if x != nil {
+		if x, ok := x.Action.(*Command_EndPruningPeriod); ok {
+			return x.EndPruningPeriod
+		}
+	}
+	return 0
+}
+
 type isCommand_Action interface {
 	isCommand_Action()
 }
@@ -759,6 +861,17 @@ type Command_SetSecondaries struct {
 	SetSecondaries *SetSecondariesCommand `protobuf:"bytes,210,opt,name=set_secondaries,json=setSecondaries,proto3,oneof"`
 }
 
+type Command_AdvanceTerms struct {
+	// Opens the next epoch of a lease, whose terms become its previous ones. The proposer has the proof
+	// that they cover every renewal under the earlier ones. From version 6.
+	AdvanceTerms *LeaseEpoch `protobuf:"bytes,242,opt,name=advance_terms,json=advanceTerms,proto3,oneof"`
+}
+
+type Command_EndPruningPeriod struct {
+	// Ends this State.pruning_period, for all of which the proposer has waited. From version 6.
+	EndPruningPeriod uint64 `protobuf:"varint,243,opt,name=end_pruning_period,json=endPruningPeriod,proto3,oneof"`
+}
+
 func (*Command_Admin) isCommand_Action() {}
 
 func (*Command_Revoke) isCommand_Action() {}
@@ -815,6 +928,10 @@ func (*Command_ReopenLease) isCommand_Action() {}
 
 func (*Command_SetSecondaries) isCommand_Action() {}
 
+func (*Command_AdvanceTerms) isCommand_Action() {}
+
+func (*Command_EndPruningPeriod) isCommand_Action() {}
+
 // SetSecondariesCommand holds changes for many namespaces. Each takes effect or not by itself.
 type SetSecondariesCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -825,7 +942,7 @@ type SetSecondariesCommand struct {
 
 func (x *SetSecondariesCommand) Reset() {
 	*x = SetSecondariesCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[3]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +954,7 @@ func (x *SetSecondariesCommand) String() string {
 func (*SetSecondariesCommand) ProtoMessage() {}
 
 func (x *SetSecondariesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[3]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +967,7 @@ func (x *SetSecondariesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSecondariesCommand.ProtoReflect.Descriptor instead.
 func (*SetSecondariesCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SetSecondariesCommand) GetChanges() []*SecondaryChange {
@@ -873,7 +990,7 @@ type SecondaryChange struct {
 
 func (x *SecondaryChange) Reset() {
 	*x = SecondaryChange{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[4]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +1002,7 @@ func (x *SecondaryChange) String() string {
 func (*SecondaryChange) ProtoMessage() {}
 
 func (x *SecondaryChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[4]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +1015,7 @@ func (x *SecondaryChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecondaryChange.ProtoReflect.Descriptor instead.
 func (*SecondaryChange) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SecondaryChange) GetNamespace() string {
@@ -933,7 +1050,7 @@ type ResidualProgress struct {
 
 func (x *ResidualProgress) Reset() {
 	*x = ResidualProgress{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[5]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1062,7 @@ func (x *ResidualProgress) String() string {
 func (*ResidualProgress) ProtoMessage() {}
 
 func (x *ResidualProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[5]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1075,7 @@ func (x *ResidualProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResidualProgress.ProtoReflect.Descriptor instead.
 func (*ResidualProgress) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ResidualProgress) GetIndex() uint64 {
@@ -986,7 +1103,7 @@ type SourceProgress struct {
 
 func (x *SourceProgress) Reset() {
 	*x = SourceProgress{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[6]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1115,7 @@ func (x *SourceProgress) String() string {
 func (*SourceProgress) ProtoMessage() {}
 
 func (x *SourceProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[6]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1128,7 @@ func (x *SourceProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceProgress.ProtoReflect.Descriptor instead.
 func (*SourceProgress) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SourceProgress) GetGroup() string {
@@ -1038,7 +1155,7 @@ type GroupRoundTrips struct {
 
 func (x *GroupRoundTrips) Reset() {
 	*x = GroupRoundTrips{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[7]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1167,7 @@ func (x *GroupRoundTrips) String() string {
 func (*GroupRoundTrips) ProtoMessage() {}
 
 func (x *GroupRoundTrips) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[7]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1180,7 @@ func (x *GroupRoundTrips) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRoundTrips.ProtoReflect.Descriptor instead.
 func (*GroupRoundTrips) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GroupRoundTrips) GetGroup() string {
@@ -1091,7 +1208,7 @@ type LeaseEpoch struct {
 
 func (x *LeaseEpoch) Reset() {
 	*x = LeaseEpoch{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[8]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1220,7 @@ func (x *LeaseEpoch) String() string {
 func (*LeaseEpoch) ProtoMessage() {}
 
 func (x *LeaseEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[8]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1233,7 @@ func (x *LeaseEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseEpoch.ProtoReflect.Descriptor instead.
 func (*LeaseEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LeaseEpoch) GetGroup() string {
@@ -1154,7 +1271,7 @@ type RenewingLease struct {
 
 func (x *RenewingLease) Reset() {
 	*x = RenewingLease{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[9]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1283,7 @@ func (x *RenewingLease) String() string {
 func (*RenewingLease) ProtoMessage() {}
 
 func (x *RenewingLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[9]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1296,7 @@ func (x *RenewingLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewingLease.ProtoReflect.Descriptor instead.
 func (*RenewingLease) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RenewingLease) GetGroup() string {
@@ -1215,7 +1332,7 @@ type AdminCommand struct {
 
 func (x *AdminCommand) Reset() {
 	*x = AdminCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[10]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1344,7 @@ func (x *AdminCommand) String() string {
 func (*AdminCommand) ProtoMessage() {}
 
 func (x *AdminCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[10]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1357,7 @@ func (x *AdminCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCommand.ProtoReflect.Descriptor instead.
 func (*AdminCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AdminCommand) GetCall() *peerpb.AdminCall {
@@ -1277,7 +1394,7 @@ type ExpireCommand struct {
 
 func (x *ExpireCommand) Reset() {
 	*x = ExpireCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[11]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1406,7 @@ func (x *ExpireCommand) String() string {
 func (*ExpireCommand) ProtoMessage() {}
 
 func (x *ExpireCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[11]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1419,7 @@ func (x *ExpireCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireCommand.ProtoReflect.Descriptor instead.
 func (*ExpireCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExpireCommand) GetLease() *LeaseEpoch {
@@ -1336,7 +1453,7 @@ type AssignCommand struct {
 
 func (x *AssignCommand) Reset() {
 	*x = AssignCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[12]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1465,7 @@ func (x *AssignCommand) String() string {
 func (*AssignCommand) ProtoMessage() {}
 
 func (x *AssignCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[12]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1478,7 @@ func (x *AssignCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignCommand.ProtoReflect.Descriptor instead.
 func (*AssignCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AssignCommand) GetRenewing() []*RenewingLease {
@@ -1385,7 +1502,7 @@ type StartMoveCommand struct {
 
 func (x *StartMoveCommand) Reset() {
 	*x = StartMoveCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[13]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1514,7 @@ func (x *StartMoveCommand) String() string {
 func (*StartMoveCommand) ProtoMessage() {}
 
 func (x *StartMoveCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[13]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1527,7 @@ func (x *StartMoveCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoveCommand.ProtoReflect.Descriptor instead.
 func (*StartMoveCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StartMoveCommand) GetNamespace() string {
@@ -1452,7 +1569,7 @@ type AbortMoveCommand struct {
 
 func (x *AbortMoveCommand) Reset() {
 	*x = AbortMoveCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[14]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1581,7 @@ func (x *AbortMoveCommand) String() string {
 func (*AbortMoveCommand) ProtoMessage() {}
 
 func (x *AbortMoveCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[14]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1594,7 @@ func (x *AbortMoveCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortMoveCommand.ProtoReflect.Descriptor instead.
 func (*AbortMoveCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AbortMoveCommand) GetNamespace() string {
@@ -1512,7 +1629,7 @@ type SetVotersCommand struct {
 
 func (x *SetVotersCommand) Reset() {
 	*x = SetVotersCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[15]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1641,7 @@ func (x *SetVotersCommand) String() string {
 func (*SetVotersCommand) ProtoMessage() {}
 
 func (x *SetVotersCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[15]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1654,7 @@ func (x *SetVotersCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetVotersCommand.ProtoReflect.Descriptor instead.
 func (*SetVotersCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetVotersCommand) GetVoters() []*v1.Voter {
@@ -1561,7 +1678,7 @@ type FinishRestoreCommand struct {
 
 func (x *FinishRestoreCommand) Reset() {
 	*x = FinishRestoreCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[16]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1690,7 @@ func (x *FinishRestoreCommand) String() string {
 func (*FinishRestoreCommand) ProtoMessage() {}
 
 func (x *FinishRestoreCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[16]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1703,7 @@ func (x *FinishRestoreCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreCommand.ProtoReflect.Descriptor instead.
 func (*FinishRestoreCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FinishRestoreCommand) GetRecoveryId() uint64 {
@@ -1614,14 +1731,16 @@ type StartTermCommand struct {
 	// The groups of the configuration file that the directory omits, or lists as destroyed.
 	ConfiguredGroups []*v1.RecoveryGroup `protobuf:"bytes,4,rep,name=configured_groups,json=configuredGroups,proto3" json:"configured_groups,omitempty"`
 	// Those of State.unlisted_nodes that the configuration file lists. From version 4.
-	ListedNodes   []*peerpb.UnlistedNode `protobuf:"bytes,5,rep,name=listed_nodes,json=listedNodes,proto3" json:"listed_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ListedNodes []*peerpb.UnlistedNode `protobuf:"bytes,5,rep,name=listed_nodes,json=listedNodes,proto3" json:"listed_nodes,omitempty"`
+	// With unproven: sets Recovery.follows_group_revert. From version 6.
+	FollowsGroupRevert bool `protobuf:"varint,6,opt,name=follows_group_revert,json=followsGroupRevert,proto3" json:"follows_group_revert,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StartTermCommand) Reset() {
 	*x = StartTermCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[17]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1752,7 @@ func (x *StartTermCommand) String() string {
 func (*StartTermCommand) ProtoMessage() {}
 
 func (x *StartTermCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[17]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1765,7 @@ func (x *StartTermCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartTermCommand.ProtoReflect.Descriptor instead.
 func (*StartTermCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StartTermCommand) GetTerm() uint64 {
@@ -1684,6 +1803,13 @@ func (x *StartTermCommand) GetListedNodes() []*peerpb.UnlistedNode {
 	return nil
 }
 
+func (x *StartTermCommand) GetFollowsGroupRevert() bool {
+	if x != nil {
+		return x.FollowsGroupRevert
+	}
+	return false
+}
+
 // SetMembersCommand covers several groups, so that they share one change of terms.
 type SetMembersCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1699,7 +1825,7 @@ type SetMembersCommand struct {
 
 func (x *SetMembersCommand) Reset() {
 	*x = SetMembersCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[18]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1837,7 @@ func (x *SetMembersCommand) String() string {
 func (*SetMembersCommand) ProtoMessage() {}
 
 func (x *SetMembersCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[18]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1850,7 @@ func (x *SetMembersCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMembersCommand.ProtoReflect.Descriptor instead.
 func (*SetMembersCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetMembersCommand) GetGroups() []*v1.Group {
@@ -1760,7 +1886,7 @@ type MoveBatchCommand struct {
 
 func (x *MoveBatchCommand) Reset() {
 	*x = MoveBatchCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[19]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1898,7 @@ func (x *MoveBatchCommand) String() string {
 func (*MoveBatchCommand) ProtoMessage() {}
 
 func (x *MoveBatchCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[19]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1911,7 @@ func (x *MoveBatchCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveBatchCommand.ProtoReflect.Descriptor instead.
 func (*MoveBatchCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MoveBatchCommand) GetReports() []*peerpb.NamespaceReport {
@@ -1813,7 +1939,7 @@ var File_internal_global_delegation_state_proto protoreflect.FileDescriptor
 
 const file_internal_global_delegation_state_proto_rawDesc = "" +
 	"\n" +
-	"&internal/global/delegation/state.proto\x12\x13meridian.delegation\x1a\x1fapi/meridian/v1/directory.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a#internal/protocol/peerpb/peer.proto\"\xb1\x06\n" +
+	"&internal/global/delegation/state.proto\x12\x13meridian.delegation\x1a\x1fapi/meridian/v1/directory.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a#internal/protocol/peerpb/peer.proto\"\x9f\a\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x124\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x16.meridian.v1.DirectoryR\tdirectory\x122\n" +
@@ -1836,10 +1962,16 @@ const file_internal_global_delegation_state_proto_rawDesc = "" +
 	"\x0eunlisted_nodes\x18\xa0\x01 \x03(\v2'.meridian.delegation.UnlistedNodeRecordR\runlistedNodes\x12(\n" +
 	"\x10last_clock_token\x18P \x01(\x03R\x0elastClockToken\x128\n" +
 	"\x18may_lack_long_namespaces\x18\xc8\x01 \x01(\bR\x15mayLackLongNamespaces\x12-\n" +
-	"\x12token_clock_offset\x18\xf0\x01 \x01(\x03R\x10tokenClockOffset\"_\n" +
+	"\x12token_clock_offset\x18\xf0\x01 \x01(\x03R\x10tokenClockOffset\x12D\n" +
+	"\fpruned_names\x18\xf1\x01 \x03(\v2 .meridian.delegation.PrunedNamesR\vprunedNames\x12&\n" +
+	"\x0epruning_period\x18\xf2\x01 \x01(\x04R\rpruningPeriod\"b\n" +
+	"\vPrunedNames\x12\x16\n" +
+	"\x06period\x18\x01 \x01(\x04R\x06period\x12\x16\n" +
+	"\x06hashes\x18\x02 \x03(\x06R\x06hashes\x12#\n" +
+	"\ris_incomplete\x18\x03 \x01(\bR\fisIncomplete\"_\n" +
 	"\x12UnlistedNodeRecord\x12/\n" +
 	"\x04node\x18\x01 \x01(\v2\x1b.meridian.peer.UnlistedNodeR\x04node\x12\x18\n" +
-	"\acovered\x18\x02 \x01(\bR\acovered\"\x82\x10\n" +
+	"\acovered\x18\x02 \x01(\bR\acovered\"\xfc\x10\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
@@ -1880,7 +2012,9 @@ const file_internal_global_delegation_state_proto_rawDesc = "" +
 	"\x11advance_residuals\x18\xc9\x01 \x01(\v2%.meridian.delegation.ResidualProgressH\x00R\x10advanceResiduals\x12M\n" +
 	"\x0econfirm_source\x18\xca\x01 \x01(\v2#.meridian.delegation.SourceProgressH\x00R\rconfirmSource\x12E\n" +
 	"\freopen_lease\x18\xdc\x01 \x01(\v2\x1f.meridian.delegation.LeaseEpochH\x00R\vreopenLease\x12V\n" +
-	"\x0fset_secondaries\x18\xd2\x01 \x01(\v2*.meridian.delegation.SetSecondariesCommandH\x00R\x0esetSecondariesB\b\n" +
+	"\x0fset_secondaries\x18\xd2\x01 \x01(\v2*.meridian.delegation.SetSecondariesCommandH\x00R\x0esetSecondaries\x12G\n" +
+	"\radvance_terms\x18\xf2\x01 \x01(\v2\x1f.meridian.delegation.LeaseEpochH\x00R\fadvanceTerms\x12/\n" +
+	"\x12end_pruning_period\x18\xf3\x01 \x01(\x04H\x00R\x10endPruningPeriodB\b\n" +
 	"\x06action\"W\n" +
 	"\x15SetSecondariesCommand\x12>\n" +
 	"\achanges\x18\x01 \x03(\v2$.meridian.delegation.SecondaryChangeR\achanges\"f\n" +
@@ -1934,13 +2068,14 @@ const file_internal_global_delegation_state_proto_rawDesc = "" +
 	"\x14FinishRestoreCommand\x12\x1f\n" +
 	"\vrecovery_id\x18\x01 \x01(\x06R\n" +
 	"recoveryId\x12$\n" +
-	"\x0eis_first_start\x18\x02 \x01(\bR\fisFirstStart\"\xe8\x01\n" +
+	"\x0eis_first_start\x18\x02 \x01(\bR\fisFirstStart\"\x9a\x02\n" +
 	"\x10StartTermCommand\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tbranch_id\x18\x02 \x01(\x06R\bbranchId\x12\x1a\n" +
 	"\bunproven\x18\x03 \x01(\bR\bunproven\x12G\n" +
 	"\x11configured_groups\x18\x04 \x03(\v2\x1a.meridian.v1.RecoveryGroupR\x10configuredGroups\x12>\n" +
-	"\flisted_nodes\x18\x05 \x03(\v2\x1b.meridian.peer.UnlistedNodeR\vlistedNodes\"\xbc\x01\n" +
+	"\flisted_nodes\x18\x05 \x03(\v2\x1b.meridian.peer.UnlistedNodeR\vlistedNodes\x120\n" +
+	"\x14follows_group_revert\x18\x06 \x01(\bR\x12followsGroupRevert\"\xbc\x01\n" +
 	"\x11SetMembersCommand\x12*\n" +
 	"\x06groups\x18\x01 \x03(\v2\x12.meridian.v1.GroupR\x06groups\x12>\n" +
 	"\rvoter_members\x18< \x01(\v2\x19.meridian.v1.GroupMembersR\fvoterMembers\x12;\n" +
@@ -1962,95 +2097,98 @@ func file_internal_global_delegation_state_proto_rawDescGZIP() []byte {
 	return file_internal_global_delegation_state_proto_rawDescData
 }
 
-var file_internal_global_delegation_state_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_global_delegation_state_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_global_delegation_state_proto_goTypes = []any{
 	(*State)(nil),                  // 0: meridian.delegation.State
-	(*UnlistedNodeRecord)(nil),     // 1: meridian.delegation.UnlistedNodeRecord
-	(*Command)(nil),                // 2: meridian.delegation.Command
-	(*SetSecondariesCommand)(nil),  // 3: meridian.delegation.SetSecondariesCommand
-	(*SecondaryChange)(nil),        // 4: meridian.delegation.SecondaryChange
-	(*ResidualProgress)(nil),       // 5: meridian.delegation.ResidualProgress
-	(*SourceProgress)(nil),         // 6: meridian.delegation.SourceProgress
-	(*GroupRoundTrips)(nil),        // 7: meridian.delegation.GroupRoundTrips
-	(*LeaseEpoch)(nil),             // 8: meridian.delegation.LeaseEpoch
-	(*RenewingLease)(nil),          // 9: meridian.delegation.RenewingLease
-	(*AdminCommand)(nil),           // 10: meridian.delegation.AdminCommand
-	(*ExpireCommand)(nil),          // 11: meridian.delegation.ExpireCommand
-	(*AssignCommand)(nil),          // 12: meridian.delegation.AssignCommand
-	(*StartMoveCommand)(nil),       // 13: meridian.delegation.StartMoveCommand
-	(*AbortMoveCommand)(nil),       // 14: meridian.delegation.AbortMoveCommand
-	(*SetVotersCommand)(nil),       // 15: meridian.delegation.SetVotersCommand
-	(*FinishRestoreCommand)(nil),   // 16: meridian.delegation.FinishRestoreCommand
-	(*StartTermCommand)(nil),       // 17: meridian.delegation.StartTermCommand
-	(*SetMembersCommand)(nil),      // 18: meridian.delegation.SetMembersCommand
-	(*MoveBatchCommand)(nil),       // 19: meridian.delegation.MoveBatchCommand
-	(*v1.Directory)(nil),           // 20: meridian.v1.Directory
-	(*v1.Voter)(nil),               // 21: meridian.v1.Voter
-	(*v1.RecoveryGroup)(nil),       // 22: meridian.v1.RecoveryGroup
-	(*peerpb.UnlistedNode)(nil),    // 23: meridian.peer.UnlistedNode
-	(*peerpb.NamespaceReport)(nil), // 24: meridian.peer.NamespaceReport
-	(*peerpb.LogRegistration)(nil), // 25: meridian.peer.LogRegistration
-	(*peerpb.RecoveryReport)(nil),  // 26: meridian.peer.RecoveryReport
-	(*peerpb.RoundTrip)(nil),       // 27: meridian.peer.RoundTrip
-	(v1.Policy)(0),                 // 28: meridian.v1.Policy
-	(*peerpb.AdminCall)(nil),       // 29: meridian.peer.AdminCall
-	(v1.AbortCause)(0),             // 30: meridian.v1.AbortCause
-	(*v1.Group)(nil),               // 31: meridian.v1.Group
-	(*v1.GroupMembers)(nil),        // 32: meridian.v1.GroupMembers
+	(*PrunedNames)(nil),            // 1: meridian.delegation.PrunedNames
+	(*UnlistedNodeRecord)(nil),     // 2: meridian.delegation.UnlistedNodeRecord
+	(*Command)(nil),                // 3: meridian.delegation.Command
+	(*SetSecondariesCommand)(nil),  // 4: meridian.delegation.SetSecondariesCommand
+	(*SecondaryChange)(nil),        // 5: meridian.delegation.SecondaryChange
+	(*ResidualProgress)(nil),       // 6: meridian.delegation.ResidualProgress
+	(*SourceProgress)(nil),         // 7: meridian.delegation.SourceProgress
+	(*GroupRoundTrips)(nil),        // 8: meridian.delegation.GroupRoundTrips
+	(*LeaseEpoch)(nil),             // 9: meridian.delegation.LeaseEpoch
+	(*RenewingLease)(nil),          // 10: meridian.delegation.RenewingLease
+	(*AdminCommand)(nil),           // 11: meridian.delegation.AdminCommand
+	(*ExpireCommand)(nil),          // 12: meridian.delegation.ExpireCommand
+	(*AssignCommand)(nil),          // 13: meridian.delegation.AssignCommand
+	(*StartMoveCommand)(nil),       // 14: meridian.delegation.StartMoveCommand
+	(*AbortMoveCommand)(nil),       // 15: meridian.delegation.AbortMoveCommand
+	(*SetVotersCommand)(nil),       // 16: meridian.delegation.SetVotersCommand
+	(*FinishRestoreCommand)(nil),   // 17: meridian.delegation.FinishRestoreCommand
+	(*StartTermCommand)(nil),       // 18: meridian.delegation.StartTermCommand
+	(*SetMembersCommand)(nil),      // 19: meridian.delegation.SetMembersCommand
+	(*MoveBatchCommand)(nil),       // 20: meridian.delegation.MoveBatchCommand
+	(*v1.Directory)(nil),           // 21: meridian.v1.Directory
+	(*v1.Voter)(nil),               // 22: meridian.v1.Voter
+	(*v1.RecoveryGroup)(nil),       // 23: meridian.v1.RecoveryGroup
+	(*peerpb.UnlistedNode)(nil),    // 24: meridian.peer.UnlistedNode
+	(*peerpb.NamespaceReport)(nil), // 25: meridian.peer.NamespaceReport
+	(*peerpb.LogRegistration)(nil), // 26: meridian.peer.LogRegistration
+	(*peerpb.RecoveryReport)(nil),  // 27: meridian.peer.RecoveryReport
+	(*peerpb.RoundTrip)(nil),       // 28: meridian.peer.RoundTrip
+	(v1.Policy)(0),                 // 29: meridian.v1.Policy
+	(*peerpb.AdminCall)(nil),       // 30: meridian.peer.AdminCall
+	(v1.AbortCause)(0),             // 31: meridian.v1.AbortCause
+	(*v1.Group)(nil),               // 32: meridian.v1.Group
+	(*v1.GroupMembers)(nil),        // 33: meridian.v1.GroupMembers
 }
 var file_internal_global_delegation_state_proto_depIdxs = []int32{
-	20, // 0: meridian.delegation.State.directory:type_name -> meridian.v1.Directory
-	21, // 1: meridian.delegation.State.former_voters:type_name -> meridian.v1.Voter
-	22, // 2: meridian.delegation.State.configured_groups:type_name -> meridian.v1.RecoveryGroup
-	7,  // 3: meridian.delegation.State.round_trips:type_name -> meridian.delegation.GroupRoundTrips
-	1,  // 4: meridian.delegation.State.unlisted_nodes:type_name -> meridian.delegation.UnlistedNodeRecord
-	23, // 5: meridian.delegation.UnlistedNodeRecord.node:type_name -> meridian.peer.UnlistedNode
-	10, // 6: meridian.delegation.Command.admin:type_name -> meridian.delegation.AdminCommand
-	8,  // 7: meridian.delegation.Command.revoke:type_name -> meridian.delegation.LeaseEpoch
-	11, // 8: meridian.delegation.Command.expire:type_name -> meridian.delegation.ExpireCommand
-	8,  // 9: meridian.delegation.Command.retire_terms:type_name -> meridian.delegation.LeaseEpoch
-	12, // 10: meridian.delegation.Command.assign:type_name -> meridian.delegation.AssignCommand
-	13, // 11: meridian.delegation.Command.start_move:type_name -> meridian.delegation.StartMoveCommand
-	14, // 12: meridian.delegation.Command.abort_move:type_name -> meridian.delegation.AbortMoveCommand
-	24, // 13: meridian.delegation.Command.namespace_report:type_name -> meridian.peer.NamespaceReport
-	15, // 14: meridian.delegation.Command.set_voters:type_name -> meridian.delegation.SetVotersCommand
-	16, // 15: meridian.delegation.Command.finish_restore:type_name -> meridian.delegation.FinishRestoreCommand
-	25, // 16: meridian.delegation.Command.register_log:type_name -> meridian.peer.LogRegistration
-	17, // 17: meridian.delegation.Command.start_term:type_name -> meridian.delegation.StartTermCommand
-	26, // 18: meridian.delegation.Command.recovery_report:type_name -> meridian.peer.RecoveryReport
-	18, // 19: meridian.delegation.Command.set_members:type_name -> meridian.delegation.SetMembersCommand
-	19, // 20: meridian.delegation.Command.move_batch:type_name -> meridian.delegation.MoveBatchCommand
-	7,  // 21: meridian.delegation.Command.set_round_trips:type_name -> meridian.delegation.GroupRoundTrips
-	8,  // 22: meridian.delegation.Command.reinstate_lease:type_name -> meridian.delegation.LeaseEpoch
-	23, // 23: meridian.delegation.Command.record_unlisted_node:type_name -> meridian.peer.UnlistedNode
-	5,  // 24: meridian.delegation.Command.advance_residuals:type_name -> meridian.delegation.ResidualProgress
-	6,  // 25: meridian.delegation.Command.confirm_source:type_name -> meridian.delegation.SourceProgress
-	8,  // 26: meridian.delegation.Command.reopen_lease:type_name -> meridian.delegation.LeaseEpoch
-	3,  // 27: meridian.delegation.Command.set_secondaries:type_name -> meridian.delegation.SetSecondariesCommand
-	4,  // 28: meridian.delegation.SetSecondariesCommand.changes:type_name -> meridian.delegation.SecondaryChange
-	27, // 29: meridian.delegation.GroupRoundTrips.round_trips:type_name -> meridian.peer.RoundTrip
-	28, // 30: meridian.delegation.LeaseEpoch.policy:type_name -> meridian.v1.Policy
-	28, // 31: meridian.delegation.RenewingLease.policy:type_name -> meridian.v1.Policy
-	29, // 32: meridian.delegation.AdminCommand.call:type_name -> meridian.peer.AdminCall
-	9,  // 33: meridian.delegation.AdminCommand.renewing:type_name -> meridian.delegation.RenewingLease
-	8,  // 34: meridian.delegation.ExpireCommand.lease:type_name -> meridian.delegation.LeaseEpoch
-	9,  // 35: meridian.delegation.ExpireCommand.renewing:type_name -> meridian.delegation.RenewingLease
-	9,  // 36: meridian.delegation.AssignCommand.renewing:type_name -> meridian.delegation.RenewingLease
-	30, // 37: meridian.delegation.AbortMoveCommand.cause:type_name -> meridian.v1.AbortCause
-	21, // 38: meridian.delegation.SetVotersCommand.voters:type_name -> meridian.v1.Voter
-	22, // 39: meridian.delegation.StartTermCommand.configured_groups:type_name -> meridian.v1.RecoveryGroup
-	23, // 40: meridian.delegation.StartTermCommand.listed_nodes:type_name -> meridian.peer.UnlistedNode
-	31, // 41: meridian.delegation.SetMembersCommand.groups:type_name -> meridian.v1.Group
-	32, // 42: meridian.delegation.SetMembersCommand.voter_members:type_name -> meridian.v1.GroupMembers
-	31, // 43: meridian.delegation.SetMembersCommand.attested_groups:type_name -> meridian.v1.Group
-	24, // 44: meridian.delegation.MoveBatchCommand.reports:type_name -> meridian.peer.NamespaceReport
-	14, // 45: meridian.delegation.MoveBatchCommand.aborts:type_name -> meridian.delegation.AbortMoveCommand
-	13, // 46: meridian.delegation.MoveBatchCommand.starts:type_name -> meridian.delegation.StartMoveCommand
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	21, // 0: meridian.delegation.State.directory:type_name -> meridian.v1.Directory
+	22, // 1: meridian.delegation.State.former_voters:type_name -> meridian.v1.Voter
+	23, // 2: meridian.delegation.State.configured_groups:type_name -> meridian.v1.RecoveryGroup
+	8,  // 3: meridian.delegation.State.round_trips:type_name -> meridian.delegation.GroupRoundTrips
+	2,  // 4: meridian.delegation.State.unlisted_nodes:type_name -> meridian.delegation.UnlistedNodeRecord
+	1,  // 5: meridian.delegation.State.pruned_names:type_name -> meridian.delegation.PrunedNames
+	24, // 6: meridian.delegation.UnlistedNodeRecord.node:type_name -> meridian.peer.UnlistedNode
+	11, // 7: meridian.delegation.Command.admin:type_name -> meridian.delegation.AdminCommand
+	9,  // 8: meridian.delegation.Command.revoke:type_name -> meridian.delegation.LeaseEpoch
+	12, // 9: meridian.delegation.Command.expire:type_name -> meridian.delegation.ExpireCommand
+	9,  // 10: meridian.delegation.Command.retire_terms:type_name -> meridian.delegation.LeaseEpoch
+	13, // 11: meridian.delegation.Command.assign:type_name -> meridian.delegation.AssignCommand
+	14, // 12: meridian.delegation.Command.start_move:type_name -> meridian.delegation.StartMoveCommand
+	15, // 13: meridian.delegation.Command.abort_move:type_name -> meridian.delegation.AbortMoveCommand
+	25, // 14: meridian.delegation.Command.namespace_report:type_name -> meridian.peer.NamespaceReport
+	16, // 15: meridian.delegation.Command.set_voters:type_name -> meridian.delegation.SetVotersCommand
+	17, // 16: meridian.delegation.Command.finish_restore:type_name -> meridian.delegation.FinishRestoreCommand
+	26, // 17: meridian.delegation.Command.register_log:type_name -> meridian.peer.LogRegistration
+	18, // 18: meridian.delegation.Command.start_term:type_name -> meridian.delegation.StartTermCommand
+	27, // 19: meridian.delegation.Command.recovery_report:type_name -> meridian.peer.RecoveryReport
+	19, // 20: meridian.delegation.Command.set_members:type_name -> meridian.delegation.SetMembersCommand
+	20, // 21: meridian.delegation.Command.move_batch:type_name -> meridian.delegation.MoveBatchCommand
+	8,  // 22: meridian.delegation.Command.set_round_trips:type_name -> meridian.delegation.GroupRoundTrips
+	9,  // 23: meridian.delegation.Command.reinstate_lease:type_name -> meridian.delegation.LeaseEpoch
+	24, // 24: meridian.delegation.Command.record_unlisted_node:type_name -> meridian.peer.UnlistedNode
+	6,  // 25: meridian.delegation.Command.advance_residuals:type_name -> meridian.delegation.ResidualProgress
+	7,  // 26: meridian.delegation.Command.confirm_source:type_name -> meridian.delegation.SourceProgress
+	9,  // 27: meridian.delegation.Command.reopen_lease:type_name -> meridian.delegation.LeaseEpoch
+	4,  // 28: meridian.delegation.Command.set_secondaries:type_name -> meridian.delegation.SetSecondariesCommand
+	9,  // 29: meridian.delegation.Command.advance_terms:type_name -> meridian.delegation.LeaseEpoch
+	5,  // 30: meridian.delegation.SetSecondariesCommand.changes:type_name -> meridian.delegation.SecondaryChange
+	28, // 31: meridian.delegation.GroupRoundTrips.round_trips:type_name -> meridian.peer.RoundTrip
+	29, // 32: meridian.delegation.LeaseEpoch.policy:type_name -> meridian.v1.Policy
+	29, // 33: meridian.delegation.RenewingLease.policy:type_name -> meridian.v1.Policy
+	30, // 34: meridian.delegation.AdminCommand.call:type_name -> meridian.peer.AdminCall
+	10, // 35: meridian.delegation.AdminCommand.renewing:type_name -> meridian.delegation.RenewingLease
+	9,  // 36: meridian.delegation.ExpireCommand.lease:type_name -> meridian.delegation.LeaseEpoch
+	10, // 37: meridian.delegation.ExpireCommand.renewing:type_name -> meridian.delegation.RenewingLease
+	10, // 38: meridian.delegation.AssignCommand.renewing:type_name -> meridian.delegation.RenewingLease
+	31, // 39: meridian.delegation.AbortMoveCommand.cause:type_name -> meridian.v1.AbortCause
+	22, // 40: meridian.delegation.SetVotersCommand.voters:type_name -> meridian.v1.Voter
+	23, // 41: meridian.delegation.StartTermCommand.configured_groups:type_name -> meridian.v1.RecoveryGroup
+	24, // 42: meridian.delegation.StartTermCommand.listed_nodes:type_name -> meridian.peer.UnlistedNode
+	32, // 43: meridian.delegation.SetMembersCommand.groups:type_name -> meridian.v1.Group
+	33, // 44: meridian.delegation.SetMembersCommand.voter_members:type_name -> meridian.v1.GroupMembers
+	32, // 45: meridian.delegation.SetMembersCommand.attested_groups:type_name -> meridian.v1.Group
+	25, // 46: meridian.delegation.MoveBatchCommand.reports:type_name -> meridian.peer.NamespaceReport
+	15, // 47: meridian.delegation.MoveBatchCommand.aborts:type_name -> meridian.delegation.AbortMoveCommand
+	14, // 48: meridian.delegation.MoveBatchCommand.starts:type_name -> meridian.delegation.StartMoveCommand
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_global_delegation_state_proto_init() }
@@ -2058,7 +2196,7 @@ func file_internal_global_delegation_state_proto_init() {
 	if File_internal_global_delegation_state_proto != nil {
 		return
 	}
-	file_internal_global_delegation_state_proto_msgTypes[2].OneofWrappers = []any{
+	file_internal_global_delegation_state_proto_msgTypes[3].OneofWrappers = []any{
 		(*Command_Admin)(nil),
 		(*Command_Revoke)(nil),
 		(*Command_Expire)(nil),
@@ -2087,6 +2225,8 @@ func file_internal_global_delegation_state_proto_init() {
 		(*Command_ConfirmSource)(nil),
 		(*Command_ReopenLease)(nil),
 		(*Command_SetSecondaries)(nil),
+		(*Command_AdvanceTerms)(nil),
+		(*Command_EndPruningPeriod)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2094,7 +2234,7 @@ func file_internal_global_delegation_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_global_delegation_state_proto_rawDesc), len(file_internal_global_delegation_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -20,6 +20,9 @@ func (t *transition) upgradeFormat(version uint32, mayLackLongNamespaces bool) *
 	if version == tokenOffsetVersion {
 		t.adoptTokenLead()
 	}
+	if version == prunedNamesVersion {
+		t.recordEarlierPruning()
+	}
 	if version == directory.ResidualValidityVersion {
 		t.recordEarlierTransfers()
 		if t.MayLackLongNamespaces = false; mayLackLongNamespaces { // Guard OLD_FORMAT_UPGRADE.

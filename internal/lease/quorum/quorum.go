@@ -98,6 +98,17 @@ func IntersectsBothTerms(lease *meridianv1.Lease, matches func(AcceptorID) bool)
 	return IntersectsEveryQuorum(lease.Terms, matches) && IntersectsEveryQuorum(lease.PreviousTerms, matches)
 }
 
+// CoversPreviousQuorums reports whether each renewal quorum of the previous terms of lease is one of its
+// current terms too, or has an acceptor that matches.
+func CoversPreviousQuorums(lease *meridianv1.Lease, matches func(AcceptorID) bool) bool {
+	current, changed := lease.Terms, lease.PreviousTerms.CloneVT()
+	changed.Regions = slices.DeleteFunc(changed.Regions, func(set *meridianv1.AcceptorSet) bool { return slices.ContainsFunc(current.Regions, set.EqualVT) })
+	changed.Voters = slices.DeleteFunc(changed.Voters, func(node string) bool { return slices.Contains(current.Voters, node) })
+	mayRenew := func(set Set) bool { return !set.IntersectsEveryMajority(matches) }
+	return current.RenewalQuorum <= changed.RenewalQuorum && // Guard ADVANCE_QUORUM.
+		!slices.ContainsFunc(ListSets(changed), mayRenew) // Guard ADVANCE_CHANGED_SETS.
+}
+
 // selectLatest returns the latest instant that count items have reached, or 0.
 func selectLatest[T any](items []T, count int, getInstant func(T) clock.Instant) clock.Instant {
 	if count < 1 || count > len(items) {

@@ -302,8 +302,10 @@ type RecoveryReport struct {
 	BarredMachines []*v1.RecordedMachine `protobuf:"bytes,124,rep,name=barred_machines,json=barredMachines,proto3" json:"barred_machines,omitempty"`
 	// As in AcceptorReport.
 	SupportsFastLease bool `protobuf:"varint,90,opt,name=supports_fast_lease,json=supportsFastLease,proto3" json:"supports_fast_lease,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set with contradicted: the group is not intact, has a lost branch of that log, and can discard it. Not stored.
+	IsReverted    bool `protobuf:"varint,125,opt,name=is_reverted,json=isReverted,proto3" json:"is_reverted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryReport) Reset() {
@@ -395,6 +397,13 @@ func (x *RecoveryReport) GetBarredMachines() []*v1.RecordedMachine {
 func (x *RecoveryReport) GetSupportsFastLease() bool {
 	if x != nil {
 		return x.SupportsFastLease
+	}
+	return false
+}
+
+func (x *RecoveryReport) GetIsReverted() bool {
+	if x != nil {
+		return x.IsReverted
 	}
 	return false
 }
@@ -779,7 +788,7 @@ const file_internal_protocol_peerpb_global_recovery_proto_rawDesc = "" +
 	"\x0fdirectory_delta\x18\xfa\x01 \x01(\v2\x1d.meridian.peer.DirectoryDeltaR\x0edirectoryDelta\x128\n" +
 	"\n" +
 	"abstention\x18F \x01(\v2\x18.meridian.peer.ChallengeR\n" +
-	"abstention\"\xee\x03\n" +
+	"abstention\"\x8f\x04\n" +
 	"\x0eRecoveryReport\x120\n" +
 	"\x05group\x18\x01 \x01(\v2\x1a.meridian.v1.RecoveryGroupR\x05group\x121\n" +
 	"\brecovery\x18\x02 \x01(\v2\x15.meridian.v1.RecoveryR\brecovery\x12D\n" +
@@ -789,7 +798,9 @@ const file_internal_protocol_peerpb_global_recovery_proto_rawDesc = "" +
 	"\rvoter_members\x18z \x01(\v2\x19.meridian.v1.GroupMembersR\fvoterMembers\x129\n" +
 	"\x0eapplied_groups\x18{ \x03(\v2\x12.meridian.v1.GroupR\rappliedGroups\x12E\n" +
 	"\x0fbarred_machines\x18| \x03(\v2\x1c.meridian.v1.RecordedMachineR\x0ebarredMachines\x12.\n" +
-	"\x13supports_fast_lease\x18Z \x01(\bR\x11supportsFastLease\"\xe7\x01\n" +
+	"\x13supports_fast_lease\x18Z \x01(\bR\x11supportsFastLease\x12\x1f\n" +
+	"\vis_reverted\x18} \x01(\bR\n" +
+	"isReverted\"\xe7\x01\n" +
 	"\x0fRecoveryBarrier\x12\x1f\n" +
 	"\vrecovery_id\x18\x01 \x01(\x06R\n" +
 	"recoveryId\x12\x15\n" +

@@ -129,6 +129,7 @@ func (m *RecoveryReport) CloneVT() *RecoveryReport {
 	r.Contradicted = m.Contradicted.CloneVT()
 	r.Challenge = m.Challenge
 	r.SupportsFastLease = m.SupportsFastLease
+	r.IsReverted = m.IsReverted
 	if rhs := m.Group; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.RecoveryGroup }); ok {
 			r.Group = vtpb.CloneVT()
@@ -525,6 +526,9 @@ func (this *RecoveryReport) EqualVT(that *RecoveryReport) bool {
 				return false
 			}
 		}
+	}
+	if this.IsReverted != that.IsReverted {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -992,6 +996,18 @@ func (m *RecoveryReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsReverted {
+		i--
+		if m.IsReverted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xe8
 	}
 	if len(m.BarredMachines) > 0 {
 		for iNdEx := len(m.BarredMachines) - 1; iNdEx >= 0; iNdEx-- {
@@ -1661,6 +1677,9 @@ func (m *RecoveryReport) SizeVT() (n int) {
 			}
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsReverted {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2697,6 +2716,26 @@ func (m *RecoveryReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 125:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReverted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReverted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4360,6 +4399,26 @@ func (m *RecoveryReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 125:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReverted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReverted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

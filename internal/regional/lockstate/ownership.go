@@ -118,6 +118,7 @@ func (s *State) leaveView(previous *meridianv1.Directory) {
 	outlasted := &meridianv1.Directory{Recovery: previous.Recovery}
 	if previous.LogId != s.view.LogId {
 		outlasted = previous
+		s.continuedHistoryID = nil // Guard CONTINUE_SAME_LOG.
 		s.dropAllTables()
 	}
 	if s.view.Recovery != nil && !s.view.Recovery.Verifying {
@@ -177,7 +178,10 @@ func (s *State) startHistory(id uint64, continuedID *uint64) {
 	s.historyID, s.continuedHistoryID = id, continuedID
 }
 
-// newEmptyStore returns the records of a table that starts empty. Only the first owner of a name has the epoch 1.
+// initialEpochVersion is the first version that reads Namespace.initial_epoch.
+const initialEpochVersion = 7
+
+// newEmptyStore returns the records of a table that starts empty. Only the first owner of a name follows its initial epoch.
 // An earlier cluster may have had that name too, but it grants nothing once this global log serves.
 func (s *State) newEmptyStore(namespace *meridianv1.Namespace) *lockstore.Store {
 	records := lockstore.New()
@@ -185,6 +189,9 @@ func (s *State) newEmptyStore(namespace *meridianv1.Namespace) *lockstore.Store 
 		return records
 	}
 	records.HasHeader, records.StartIndex, records.HasPredecessor = true, namespace.TableId, namespace.Epoch > 1
+	if s.version >= initialEpochVersion {
+		records.HasPredecessor = namespace.Epoch > namespace.InitialEpoch+1
+	}
 	// A global log that was rolled back to an earlier format lacks the flag until its next upgrade.
 	lacksFlag := s.view.Version >= directory.RecoveryVersion && s.view.Version < directory.MinimumHoldVersion
 	if !records.HasPredecessor && (s.view.MayReplaceCluster || lacksFlag) {

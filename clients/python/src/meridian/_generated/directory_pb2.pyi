@@ -90,32 +90,38 @@ class Branch(_message.Message):
     def __init__(self, id: _Optional[int] = ..., last_index: _Optional[int] = ...) -> None: ...
 
 class Recovery(_message.Message):
-    __slots__ = ("id", "verifying", "groups", "wait_ms", "token_floor")
+    __slots__ = ("id", "verifying", "groups", "wait_ms", "token_floor", "follows_group_revert", "precedes_registrations")
     ID_FIELD_NUMBER: _ClassVar[int]
     VERIFYING_FIELD_NUMBER: _ClassVar[int]
     GROUPS_FIELD_NUMBER: _ClassVar[int]
     WAIT_MS_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FLOOR_FIELD_NUMBER: _ClassVar[int]
+    FOLLOWS_GROUP_REVERT_FIELD_NUMBER: _ClassVar[int]
+    PRECEDES_REGISTRATIONS_FIELD_NUMBER: _ClassVar[int]
     id: int
     verifying: bool
     groups: _containers.RepeatedCompositeFieldContainer[RecoveryGroup]
     wait_ms: int
     token_floor: int
-    def __init__(self, id: _Optional[int] = ..., verifying: bool = ..., groups: _Optional[_Iterable[_Union[RecoveryGroup, _Mapping]]] = ..., wait_ms: _Optional[int] = ..., token_floor: _Optional[int] = ...) -> None: ...
+    follows_group_revert: bool
+    precedes_registrations: bool
+    def __init__(self, id: _Optional[int] = ..., verifying: bool = ..., groups: _Optional[_Iterable[_Union[RecoveryGroup, _Mapping]]] = ..., wait_ms: _Optional[int] = ..., token_floor: _Optional[int] = ..., follows_group_revert: bool = ..., precedes_registrations: bool = ...) -> None: ...
 
 class RecoveryGroup(_message.Message):
-    __slots__ = ("name", "region", "reported", "intact", "running_policies")
+    __slots__ = ("name", "region", "reported", "intact", "running_policies", "history_id")
     NAME_FIELD_NUMBER: _ClassVar[int]
     REGION_FIELD_NUMBER: _ClassVar[int]
     REPORTED_FIELD_NUMBER: _ClassVar[int]
     INTACT_FIELD_NUMBER: _ClassVar[int]
     RUNNING_POLICIES_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_ID_FIELD_NUMBER: _ClassVar[int]
     name: str
     region: str
     reported: bool
     intact: bool
     running_policies: _containers.RepeatedScalarFieldContainer[Policy]
-    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., reported: bool = ..., intact: bool = ..., running_policies: _Optional[_Iterable[_Union[Policy, str]]] = ...) -> None: ...
+    history_id: int
+    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., reported: bool = ..., intact: bool = ..., running_policies: _Optional[_Iterable[_Union[Policy, str]]] = ..., history_id: _Optional[int] = ...) -> None: ...
 
 class Voter(_message.Message):
     __slots__ = ("node", "region", "witness", "destroyed")
@@ -228,7 +234,7 @@ class Acceptor(_message.Message):
     def __init__(self, node: _Optional[str] = ..., group: _Optional[str] = ..., group_start_index: _Optional[int] = ..., weight: _Optional[int] = ...) -> None: ...
 
 class Namespace(_message.Message):
-    __slots__ = ("name", "group", "policy", "epoch", "table_id", "imported", "home_group", "failover_regions", "move", "deleted", "token_floor", "token_limit", "token_weight", "creation_id", "last_abort", "uses_default_policy", "max_ttl_ms", "lease_overrun_ms", "residual_validity", "suspended_group", "secondary", "activated_secondary_id", "history", "last_takeover")
+    __slots__ = ("name", "group", "policy", "epoch", "table_id", "imported", "home_group", "failover_regions", "move", "deleted", "token_floor", "token_limit", "token_weight", "creation_id", "last_abort", "uses_default_policy", "max_ttl_ms", "lease_overrun_ms", "residual_validity", "suspended_group", "secondary", "activated_secondary_id", "history", "last_takeover", "initial_epoch")
     NAME_FIELD_NUMBER: _ClassVar[int]
     GROUP_FIELD_NUMBER: _ClassVar[int]
     POLICY_FIELD_NUMBER: _ClassVar[int]
@@ -253,6 +259,7 @@ class Namespace(_message.Message):
     ACTIVATED_SECONDARY_ID_FIELD_NUMBER: _ClassVar[int]
     HISTORY_FIELD_NUMBER: _ClassVar[int]
     LAST_TAKEOVER_FIELD_NUMBER: _ClassVar[int]
+    INITIAL_EPOCH_FIELD_NUMBER: _ClassVar[int]
     name: str
     group: str
     policy: Policy
@@ -277,7 +284,8 @@ class Namespace(_message.Message):
     activated_secondary_id: int
     history: _history_pb2.HistorySettings
     last_takeover: TakeoverRecord
-    def __init__(self, name: _Optional[str] = ..., group: _Optional[str] = ..., policy: _Optional[_Union[Policy, str]] = ..., epoch: _Optional[int] = ..., table_id: _Optional[int] = ..., imported: bool = ..., home_group: _Optional[str] = ..., failover_regions: _Optional[_Iterable[str]] = ..., move: _Optional[_Union[Move, _Mapping]] = ..., deleted: bool = ..., token_floor: _Optional[int] = ..., token_limit: _Optional[int] = ..., token_weight: _Optional[int] = ..., creation_id: _Optional[int] = ..., last_abort: _Optional[_Union[MoveAbort, _Mapping]] = ..., uses_default_policy: bool = ..., max_ttl_ms: _Optional[int] = ..., lease_overrun_ms: _Optional[int] = ..., residual_validity: _Optional[_Union[ResidualValidity, _Mapping]] = ..., suspended_group: _Optional[str] = ..., secondary: _Optional[_Union[Secondary, _Mapping]] = ..., activated_secondary_id: _Optional[int] = ..., history: _Optional[_Union[_history_pb2.HistorySettings, _Mapping]] = ..., last_takeover: _Optional[_Union[TakeoverRecord, _Mapping]] = ...) -> None: ...
+    initial_epoch: int
+    def __init__(self, name: _Optional[str] = ..., group: _Optional[str] = ..., policy: _Optional[_Union[Policy, str]] = ..., epoch: _Optional[int] = ..., table_id: _Optional[int] = ..., imported: bool = ..., home_group: _Optional[str] = ..., failover_regions: _Optional[_Iterable[str]] = ..., move: _Optional[_Union[Move, _Mapping]] = ..., deleted: bool = ..., token_floor: _Optional[int] = ..., token_limit: _Optional[int] = ..., token_weight: _Optional[int] = ..., creation_id: _Optional[int] = ..., last_abort: _Optional[_Union[MoveAbort, _Mapping]] = ..., uses_default_policy: bool = ..., max_ttl_ms: _Optional[int] = ..., lease_overrun_ms: _Optional[int] = ..., residual_validity: _Optional[_Union[ResidualValidity, _Mapping]] = ..., suspended_group: _Optional[str] = ..., secondary: _Optional[_Union[Secondary, _Mapping]] = ..., activated_secondary_id: _Optional[int] = ..., history: _Optional[_Union[_history_pb2.HistorySettings, _Mapping]] = ..., last_takeover: _Optional[_Union[TakeoverRecord, _Mapping]] = ..., initial_epoch: _Optional[int] = ...) -> None: ...
 
 class TakeoverRecord(_message.Message):
     __slots__ = ("source_group", "destination_group", "time_seconds", "kept_remote_sessions")
