@@ -29,6 +29,7 @@
 #define SOURCE_END_FULL_TTL    22
 #define SOURCE_END_VALIDITY    23
 #define SOURCE_END_OVERRUN     24
+#define FROZEN_RENEWAL_RECORDED 25
 #define GUARD(name, condition) (OMIT == name || (condition))
 #define UNLESS_OMITTED(name, value) (OMIT == name -> 0 : (value))
 
@@ -109,6 +110,7 @@ end:
      }
   :: d_step { /* Renew after the ownership release. */
        SELF.phase == released && SELF.lease > 0 && SELF.has_holder && SELF.is_current && validity > 0 ->
+       SELF.session = (OMIT == FROZEN_RENEWAL_RECORDED -> SELF.session : ttl);
        validity = MAX(validity, MIN(GET_VALIDITY, (OPEN_RENEWALS && !is_old_format -> MAX_TTL : SELF.timer)))
      }
   :: d_step { /* Expire the session. */
@@ -139,7 +141,7 @@ end:
        fi;
        if
        :: owner == _pid && SELF.phase == absent -> SELF.phase = serving
-       :: SELF.phase == released && !is_moving -> SELF.phase = serving; SELF.session = ttl * SELF.has_holder; SELF.timer = 0
+       :: SELF.phase == released && !is_moving -> SELF.phase = serving; SELF.timer = 0
        :: else
        fi;
        if

@@ -15,6 +15,8 @@ func init() {
 		{"LAST_PROOF_INCARNATION", lastProofs, "witness.EarlierIncarnations[node] > proof.Incarnation", "witness.Incarnation == 0 && false"},
 		{"CONTINUE_REGISTERED", "regional/lockstate/state.go", " && *s.continuedHistoryID == id", ""},
 		{"CONTINUE_OUTSIDE_RECOVERY", "global/delegation/registration.go", "s.Directory.Recovery == nil // Guard", "true // Guard"},
+		{"FROZEN_RENEWAL_RECORDED", "regional/lockstate/liveness.go", "min(known.renewedAt.Add(duration), now)", "t.frozenAt"},
+		{"freeze-ends-inheritance", "regional/lockstate/freeze.go", "table.InheritedRevision = 0", ""},
 		{"POSTPONEMENT_BOUNDED", "regional/lockstate/timeouts.go", "staleTime = limit // Guard", "// Guard"},
 		{"BOUNDED_DISCONNECTION", "regional/locktable/disconnection.go", "t.work.isUsedUp() && ", "false && "},
 	}...)

@@ -20,6 +20,8 @@ const (
 	conditionalDeletionVersion = 5
 	// convertedHandleVersion is the first at which a freeze marks the handles of sessions from before format 6.
 	convertedHandleVersion = 7
+	// endedInheritanceVersion is the first at which a freeze forgets which sessions came with an earlier move.
+	endedInheritanceVersion = 7
 )
 
 // HasAbandonedMove reports whether the table was unfrozen during its pending move, or had a lock that prevents its deletion.
@@ -54,6 +56,10 @@ func (s *State) freezeTable(step *statepb.MoveStep, now clock.Instant) {
 		if s.version >= convertedHandleVersion {
 			table.markConvertedHandles()
 		}
+		// If the table stays, this group is the source that the directory names next, and has recorded its own renewals.
+		if table.refreshAge(); s.version >= endedInheritanceVersion && !directory.AwaitsSource(table.Namespace) && table.Age >= table.InheritedUntilAge {
+			table.InheritedRevision = 0
+		}
 		table.FrozenMoveID, table.frozenAt = protocol.MoveID(step.MoveId), now
 		table.closeGrantBlock() // The destination will fetch it.
 		table.MayUnfreeze = s.version >= unfreezeVersion && table.Namespace.Move.DestinationGroup != ""
@@ -85,10 +91,15 @@ func (s *State) unfreezeTable(step *statepb.MoveStep, now clock.Instant) {
 	}
 }
 
-// endFreeze gives every session a full TTL, since its renewals may have been rejected meanwhile.
+// endFreeze adds the time of the freeze to every session, since its renewals may have been rejected meanwhile.
+// Those that were accepted are recorded like any other. Guard FROZEN_RENEWAL_RECORDED.
 func (t *Table) endFreeze(now clock.Instant) {
+	if t.frozenAt == 0 || t.Version() < CurrentRulesVersion {
+		t.renewAllLiveness(now)
+	} else {
+		t.extendAllLiveness(now.Sub(t.frozenAt), now)
+	}
 	t.FreezeState, t.releaseProposedAt, t.firstRetryAt, t.frozenAt = lockstore.FreezeState{}, 0, 0, 0
-	t.renewAllLiveness(now)
 }
 
 func (t *Table) encodeStart() *statepb.TableStart {
