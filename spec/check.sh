@@ -84,6 +84,7 @@ residual DELETE_WAITS_RESIDUAL  2 0 0 0 1
 residual VALIDITY_LIMIT         2 0 0 0 0
 residual RESUME_SAME_HISTORY    2 1 0 0 0
 residual RESUME_LAST_OWNER      2 0 0 0 0
+residual FROZEN_RENEWAL_RECORDED 2 0 0 1 0
 residual OLD_FORMAT_WAITS       2 0 1 0 0
 residual OLD_FORMAT_CREATION    2 0 1 0 0
 residual OLD_FORMAT_UPGRADE     2 0 1 0 0

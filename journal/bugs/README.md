@@ -251,6 +251,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A restore waited twice if its backup awaited the placeholder group](placeholder-in-a-backup.md)
 - [A planned stop of a gateway skips its live HTTP waiters](planned-stop-skips-http-waiters.md)
 - [Pods that are recreated on other machines lose their locks, and elect no leader](pods-on-other-machines.md)
+- [A change of policy gave a dead holder a full TTL again](policy-change-prolonged-a-dead-holder.md)
 - [An election poll could name another identity's session](poll-names-foreign-session.md)
 - [The PostgreSQL fence trusted a promoted standby and any owner, and waited forever for a paused holder](postgres-fence-promotion-owner-and-pause.md)
 - [A power failure during a rejoin needed an attestation](power-failure-during-a-rejoin.md)
