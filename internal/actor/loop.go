@@ -9,6 +9,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -39,7 +40,8 @@ type LoopOptions struct {
 	Send        func(*peerpb.Envelope)
 	FlushOutput func()
 	Fail        func(error)
-	// OnLongPass may be nil. It is called on another goroutine, at each tick of a pass that has spanned longPassTickCount.
+	// OnLongPass may be nil. It is called on another goroutine, at each tick of a pass that has spanned longPassTickCount,
+	// provided that the actor has taken an input or read the clock since the previous tick.
 	OnLongPass func()
 }
 
@@ -75,6 +77,9 @@ type Loop struct {
 	flushAt    time.Time
 	// busySince is zero, or the start of the first pass since the actor was idle.
 	busySince time.Time
+
+	// hasProgressed is cleared at each tick.
+	hasProgressed atomic.Bool
 
 	mutex           sync.Mutex
 	mailbox         []input
@@ -128,13 +133,19 @@ func (l *Loop) requestPass() {
 	}
 }
 
-// reportLongPass precedes the ticker's requestPass. A pass that has yet to get a processor counts too.
+// reportLongPass precedes the ticker's requestPass.
 func (l *Loop) reportLongPass() {
 	l.mutex.Lock()
 	isLong := l.isBusy && l.options.Ticker.countTicks()-l.passTickCount >= longPassTickCount
 	l.mutex.Unlock()
-	if isLong && l.options.OnLongPass != nil {
+	if hasProgressed := l.hasProgressed.Swap(false); isLong && hasProgressed && l.options.OnLongPass != nil {
 		l.options.OnLongPass()
+	}
+}
+
+func (l *Loop) recordProgress() {
+	if !l.hasProgressed.Load() { // A load costs less than a store.
+		l.hasProgressed.Store(true)
 	}
 }
 
@@ -229,6 +240,7 @@ func (l *Loop) handleInputs() {
 	// Messages precede the tick, so that a late loop does not take its own delay
 	// for an unresponsive peer.
 	for _, next := range l.inputs {
+		l.recordProgress()
 		switch {
 		case l.failed:
 		case next.envelope != nil:
@@ -294,7 +306,10 @@ func (l *Loop) Logger() *slog.Logger { return l.options.Logger }
 func (l *Loop) Random() *rand.Rand { return l.random }
 
 // Now implements Environment.
-func (l *Loop) Now() clock.Instant { return clock.Now() }
+func (l *Loop) Now() clock.Instant {
+	l.recordProgress()
+	return clock.Now()
+}
 
 // WallTime reads the wall clock.
 func (l *Loop) WallTime() time.Time { return time.Now() }

@@ -2,7 +2,7 @@ package server
 
 // A leader sends no heartbeat during a pass. On a machine that lacks processors, a pass of 40 ms can outlast the election
 // timeout, and the successor inherits the load. So another goroutine repeats the last heartbeats meanwhile. They are
-// exact duplicates, which the network could have made too. A process that has stopped or is cut off repeats none.
+// exact duplicates, which the network could have made too. A pass that makes no progress repeats none.
 
 import (
 	"slices"
@@ -17,8 +17,9 @@ import (
 
 const (
 	heartbeatRepetitionInterval = 2 * actor.TickInterval
-	// maxRepeatedHeartbeatAge is how long a leader whose pass does not end delays its replacement.
-	maxRepeatedHeartbeatAge = time.Second
+	// maxRepeatedHeartbeatAge is how long a leader whose pass does not end delays its replacement. That
+	// leader answers no renewal, so the sum with the election must be well below protocol.MinSessionTTL.
+	maxRepeatedHeartbeatAge = 200 * time.Millisecond
 )
 
 // heartbeatRepeater is safe for concurrent use.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/consensus/raftadapter"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -40,4 +41,9 @@ func TestLongPassRepeatsTheLastHeartbeatsForABoundedTime(t *testing.T) {
 	}
 	expectedCount := int(maxRepeatedHeartbeatAge / heartbeatRepetitionInterval)
 	require.Equal(t, map[string]int{"b": expectedCount, "c": expectedCount}, counts)
+}
+
+// A client renews after a fifth of its TTL, and subtracts a tenth for drift. Its next renewal follows the election.
+func TestRepeatedHeartbeatsLeaveTheShortestSessionTimeToRenew(t *testing.T) {
+	require.Less(t, maxRepeatedHeartbeatAge+config.DefaultTiming().RegionalElectionTimeout, protocol.MinSessionTTL/2)
 }
