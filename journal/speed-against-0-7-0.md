@@ -41,4 +41,4 @@ One upgrade on separate machines had 550,989 rejections in 37 s, until its leade
 
 The logs point at that leader's machine. A planned handover chose it at second 20.5, and the latency rose from second 24, about when the format was raised. It was normal 2 s after the kill.
 The machine retransmitted 8,600 TCP segments a second over the whole run, against at most 2,100 on the region's other servers. Its gateway judged it slower than the others four times, but its replica never handed the leadership over.
-The next step is to repeat the run with a chosen leader, and to give a leader packet loss and a limited bandwidth.
+Both suspects were later reproduced on one machine and fixed: [the leader stayed](bugs/leader-with-a-bad-link-stayed.md), and [flow control throttled the load](bugs/log-window-on-a-lossy-link.md).

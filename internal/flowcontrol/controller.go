@@ -245,6 +245,15 @@ func (c *Controller) Dequeue(kind peerpb.BatchKind, now clock.Instant) (run Run,
 	return Run{}, false
 }
 
+// GetMaxBatchCost returns the cost above which a batch takes no further run of class. Only a batch's last answer frees its
+// window. So one that filled the window would leave a leader's WriteQueue empty until its successor arrives.
+func (c *Controller) GetMaxBatchCost(kind peerpb.BatchKind, class Class) int {
+	if class != Bulk || kind != peerpb.BatchKind_BATCH_KIND_WRITE || !c.IsContended(kind) {
+		return MaxBatchCost
+	}
+	return min(max(c.getBulkWindow(kind)/minWindowBatchCount, Quantum), MaxBatchCost)
+}
+
 // GetRetryDelay returns how long a client should pause after a rejection by the backlog of kind. That keeps the leader
 // busy for as long. An earlier request would be rejected again, which costs the gateway as much as forwarding it.
 func (c *Controller) GetRetryDelay(kind peerpb.BatchKind) time.Duration {

@@ -63,8 +63,10 @@ type dominanceTracker struct {
 	// unsaturatedAt is the last tick at which sparse writes did not saturate the leader.
 	unsaturatedAt clock.Instant
 	dominant      IdentitySet
-	// dominant is not empty since dominantSince. Writes last waited for the log at queuedAt.
-	dominantSince, queuedAt clock.Instant
+	// dominant is not empty since dominantSince.
+	dominantSince clock.Instant
+	// shortQueueTime is by how much the ticks with a short queue have lately outnumbered the others. Any busy group has some of those.
+	shortQueueTime time.Duration
 }
 
 func (t *dominanceTracker) addSparseWrites(identity protocol.IdentityID, size int) {
@@ -86,9 +88,11 @@ func (t *dominanceTracker) recordQueue(sizes QueueSizes, meter *ApplyMeter, now 
 	}
 	unappliedSize := sizes.Pending + sizes.Unapplied
 	if unappliedSize+sizes.Local > meter.GetEntrySize() {
-		t.queuedAt = now
+		t.shortQueueTime = max(t.shortQueueTime-actor.TickInterval, 0)
+	} else {
+		t.shortQueueTime += actor.TickInterval
 	}
-	if now.Sub(t.queuedAt) >= overloadTimeout || now.Sub(t.dominantSince) >= maxDominanceDuration {
+	if t.shortQueueTime >= overloadTimeout || now.Sub(t.dominantSince) >= maxDominanceDuration {
 		t.dominant = IdentitySet{}
 	}
 	if unappliedSize < meter.getSize(maxSparseApplyTime) || totalSize/sizeDecayTickCount < meter.getSize(minSaturatingApplyTime) {
@@ -111,5 +115,5 @@ func (t *dominanceTracker) selectDominantIdentities(now clock.Instant) {
 	for _, identity := range busiest {
 		t.dominant.addIdentity(identity)
 	}
-	t.unsaturatedAt = now
+	t.unsaturatedAt, t.shortQueueTime = now, 0
 }

@@ -71,6 +71,16 @@ func TestDominanceEndsWithTheQueueOrAfterItsMaximumDuration(t *testing.T) {
 	}
 }
 
+func TestDominanceEndsAlthoughWritesWaitAtTimes(t *testing.T) {
+	f, size := newDemandFixture(), new(ApplyMeter).GetPipelineSize()
+	require.NotEmpty(t, f.runTicks(time.Second, QueueSizes{Pending: size}, 80, 1))
+	for range 2 * overloadTimeout / (4 * actor.TickInterval) {
+		f.runTicks(actor.TickInterval, QueueSizes{Local: size}, 0, 1)
+		f.runTicks(3*actor.TickInterval, QueueSizes{}, 0, 1)
+	}
+	require.Empty(t, f.runTicks(actor.TickInterval, QueueSizes{}, 0, 1))
+}
+
 func TestWritesOfADominantIdentityAreBulk(t *testing.T) {
 	f := newFixture(0, Demand{IsShared: true, DominantIdentities: NewIdentitySet([]uint64{1})})
 	f.submitRun(newRun(1, 1, 60))

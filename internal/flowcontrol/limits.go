@@ -78,6 +78,8 @@ const (
 	// contendedQueueCost replaces fullQueueCost for contended writes. It fills a logWindow of full entries, keeps
 	// the leader's WriteQueue from running empty meanwhile, and puts little ahead of a sparse batch on the link.
 	contendedQueueCost = 1 << 20
+	// A gateway's part of that has at least minWindowBatchCount batches.
+	minWindowBatchCount = 4
 	// A throttle of reads or renewals keeps the leader's queue below 1 ms, and allows at least
 	// minThrottledRate, in cost per second.
 	throttledQueueCost = 24 << 10

@@ -42,6 +42,7 @@ type logWindow struct {
 	lightEntryCount int
 	speed           ApplyMeter
 	overhead        overheadMeter
+	stalls          stallMeter
 	// lastLatency is that of the last applied entry.
 	lastLatency time.Duration
 }
@@ -49,6 +50,8 @@ type logWindow struct {
 // LoggedEntry describes an entry between its proposal and its apply.
 type LoggedEntry struct {
 	bulkSize int
+	// bulkDelay is the apply time of its bulk writes and of the unapplied ones before it.
+	bulkDelay time.Duration
 	// isLight is set if the entry and the unapplied ones before it have too few bulk writes to delay it, and it is not long itself.
 	// isUnloaded adds that the followers have applied all others too.
 	isLight, isUnloaded bool
@@ -57,9 +60,9 @@ type LoggedEntry struct {
 // HasBulk reports whether the entry uses the window.
 func (e LoggedEntry) HasBulk() bool { return e.bulkSize > 0 }
 
-// getMinSize allows about minBulkRate at once if commits take longer than maxCommitDelay. The normal latency needs dozens of them to follow.
+// getMinSize allows about minBulkRate at once if commits become slow. The normal latency needs dozens of them to follow.
 func (w *logWindow) getMinSize() int {
-	return min(w.scaleToSpeed(minLogWindow+int(minBulkRate*max(w.lastLatency-maxCommitDelay, 0).Seconds())), maxLogWindow)
+	return min(w.scaleToSpeed(minLogWindow+int(minBulkRate*max(w.lastLatency-maxCommitDelay/2, 0).Seconds())), maxLogWindow)
 }
 
 // scaleToSpeed reduces a minimum for a leader that needs more than floorApplyTime for minLogWindow.
@@ -74,13 +77,18 @@ func (w *logWindow) isProbing() bool {
 }
 
 func (w *logWindow) getFullSize() int {
-	return min(w.speed.getSize(max(windowLatencyFactor*w.getNormalLatency(), minWindowEntryCount*w.overhead.getBulkApplyTime())), maxLogWindow)
+	return min(w.speed.getSize(w.getBaseTime()+w.stalls.stallTime), maxLogWindow)
+}
+
+// getBaseTime returns the apply time of a full window while commits do not stall.
+func (w *logWindow) getBaseTime() time.Duration {
+	return max(windowLatencyFactor*w.getNormalLatency(), minWindowEntryCount*w.overhead.getBulkApplyTime())
 }
 
 // getFreeSize returns the bytes that the next entry may add.
 func (w *logWindow) getFreeSize() int {
 	size := w.getFullSize()
-	entrySize := max(w.speed.getSize(w.overhead.getBulkApplyTime()), size/maxWindowEntryCount)
+	entrySize := max(w.speed.getSize(w.overhead.getBulkApplyTime()), size/maxWindowEntryCount, (size-w.unappliedSize)/maxPipelineDepth)
 	if w.isProbing() {
 		size = w.getMinSize()
 		entrySize = size / probeWindowEntryCount
@@ -99,7 +107,8 @@ func (w *logWindow) recordProposal(size, bulkSize int) LoggedEntry {
 			w.loadedEntryCount, w.bypassCount = 0, 0
 		}
 	}
-	return LoggedEntry{bulkSize: bulkSize, isLight: isLight, isUnloaded: isLight && w.lightEntryCount >= drainingEntryCount}
+	bulkDelay := time.Duration(float64(w.unappliedSize) * w.speed.getCost())
+	return LoggedEntry{bulkSize: bulkSize, bulkDelay: bulkDelay, isLight: isLight, isUnloaded: isLight && w.lightEntryCount >= drainingEntryCount}
 }
 
 func (w *logWindow) recordApply(entry LoggedEntry, latency time.Duration) {
@@ -110,9 +119,10 @@ func (w *logWindow) recordApply(entry LoggedEntry, latency time.Duration) {
 	if w.loadedEntryCount++; entry.isUnloaded {
 		w.loadedEntryCount, w.bypassCount = 0, 0
 	}
-	if w.overallLatency.addSample(latency); entry.isUnloaded {
-		w.unloadedLatency.addSample(latency)
+	if w.overallLatency.addSample(latency, latency); entry.isUnloaded {
+		w.unloadedLatency.addSample(latency-entry.bulkDelay, latency) // Even one run takes a slow leader longer than a commit.
 	}
+	w.stalls.recordLatency(latency, w.getBaseTime())
 }
 
 // getNormalLatency follows a fall sooner than the few unloaded entries of a flood would. A lower
@@ -124,13 +134,14 @@ func (w *logWindow) getNormalLatency() time.Duration {
 // movingMedian follows the median of its samples. The zero value has none.
 type movingMedian struct{ value time.Duration }
 
-func (m *movingMedian) addSample(sample time.Duration) {
+// addSample takes one that lies between lowerBound and upperBound.
+func (m *movingMedian) addSample(lowerBound, upperBound time.Duration) {
 	switch {
 	case m.value == 0:
-		m.value = sample
-	case sample > m.value:
+		m.value = upperBound
+	case lowerBound > m.value:
 		m.value += m.value/medianStepDivisor + 1
-	case sample < m.value:
+	case upperBound < m.value:
 		m.value -= m.value / medianStepDivisor
 	}
 }

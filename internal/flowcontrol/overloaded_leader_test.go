@@ -22,6 +22,47 @@ func TestContendedBulkWindowFollowsAnOverloadedLeader(t *testing.T) {
 	require.Less(t, latency, 2*maxQueueDelay)
 }
 
+func TestContendedBulkWindowHasSeveralBatches(t *testing.T) {
+	f := newFixture(0, Demand{IsShared: true, BulkGatewayCount: 13})
+	require.LessOrEqual(t, 4*f.GetMaxBatchCost(write, Bulk), f.getBulkWindow(write))
+	require.Equal(t, MaxBatchCost, f.GetMaxBatchCost(write, Sparse))
+}
+
+func TestLogWindowCoversStallsButNoStandingQueue(t *testing.T) {
+	const normalLatency, stallTime = time.Millisecond, 40 * time.Millisecond
+	var window logWindow
+	runEntries := func(getLatency func(index int) time.Duration) time.Duration {
+		for index := range 10 * probeEntryCount {
+			window.speed.RecordApply(Quantum, Quantum*50*time.Nanosecond)
+			entry, latency := window.recordProposal(Quantum, min(index, 1)*Quantum), getLatency(index)
+			if entry.isUnloaded || index == 0 {
+				latency = normalLatency
+			}
+			window.recordApply(entry, latency)
+		}
+		return time.Duration(window.getFullSize()) * 50 * time.Nanosecond
+	}
+	addStalls := func(index int) time.Duration { return normalLatency + stallTime*time.Duration(index%8/7) }
+	window.unloadedLatency.value = normalLatency
+	require.Greater(t, runEntries(addStalls), stallTime/3)
+	require.Less(t, runEntries(func(int) time.Duration { return normalLatency }), 4*normalLatency, "the stalls have ended")
+	require.Less(t, runEntries(func(int) time.Duration { return stallTime }), stallTime/3, "a slow link delays every entry")
+}
+
+// A single run takes this leader several times as long as a commit.
+func TestSlowLeadersApplyDoesNotRaiseTheNormalLatency(t *testing.T) {
+	const commitDelay, runTime = time.Millisecond, 5 * time.Millisecond
+	var window logWindow
+	for range 2 * drainingEntryCount {
+		window.recordApply(window.recordProposal(0, 0), commitDelay)
+	}
+	for range 40 * probeEntryCount {
+		window.speed.RecordApply(Quantum, runTime)
+		window.recordApply(window.recordProposal(Quantum, Quantum), commitDelay+runTime)
+	}
+	require.Less(t, window.getNormalLatency(), commitDelay*3/2)
+}
+
 func TestRetryDelayFollowsTheBacklog(t *testing.T) {
 	f := newFixture(0, Demand{IsShared: true})
 	runTicks := func(count int) {

@@ -252,9 +252,6 @@ func TestQueueDrainsBeforeRetransmissionsWhenCommitsBecomeSlow(t *testing.T) {
 	for _, commitDelay := range []time.Duration{maxCommitDelay, 100 * time.Millisecond, 400 * time.Millisecond} {
 		f := newQueueFixture()
 		f.countAppliedRequests(t, 10) // The normal latency is 1 ms.
-		for range 3 {
-			f.RecordApplyTime(Quantum, Quantum*50*time.Nanosecond)
-		}
 		for f.Size() < 2*contendedQueueCost {
 			f.addBatch(true, 1000, 10)
 		}
@@ -309,7 +306,7 @@ func TestLatencyThatBulkWritesDoNotCauseLeavesTheWindow(t *testing.T) {
 		}
 		expectedSize := int(windowLatencyFactor * time.Millisecond / timePerByte)
 		require.InEpsilon(t, expectedSize, f.window.getFullSize(), 0.15)
-		require.Greater(t, appliedSize/entryCount, int(minBulkApplyTime/timePerByte)*2/3)
+		require.Greater(t, appliedSize/entryCount, expectedSize/minWindowEntryCount*2/3)
 	}
 }
 

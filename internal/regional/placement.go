@@ -35,6 +35,13 @@ const (
 	minSurgeSpeedup = 3
 	// handoverRetryDelay follows a handover that did not happen, which has paused the group too.
 	handoverRetryDelay = 10 * time.Second
+	// A link that is too slow for the log may delay only the connections that carry it. From slowCommitLatency,
+	// a leader therefore answers probes on those (journal/bugs/leader-with-a-bad-link-stayed.md).
+	slowCommitLatency = 5 * actor.TickInterval / 2
+	// linkMargin is the margin for a delay that neither the leader's load nor its speed needs to confirm.
+	linkMargin = 20 * time.Millisecond
+	// Over a slow link, the last entries may not reach the successor within the election timeout. The handover then continues for up to maxHandoverDuration.
+	maxHandoverDuration = 2 * time.Second
 )
 
 // placement moves a group's leadership off a slow machine (docs/design/steering.md).
@@ -56,6 +63,8 @@ type placement struct {
 	// leaderRoundTrip is the one that made this replica hand over at handedOverAt, or 0.
 	leaderRoundTrip time.Duration
 	handedOverAt    clock.Instant
+	// successor is set until it has the last entry.
+	successor string
 }
 
 func (p *placement) countBatch(batch *peerpb.Batch) {
@@ -77,11 +86,16 @@ func (p *placement) sendProbe(node string, probe *peerpb.DelayProbe) {
 		Probe: probe, IsBusy: p.isBusy, LeaderRoundTripUs: peerdelay.ToMicroseconds(p.leaderRoundTrip),
 		ApplyCost: p.speed.applyCost, Successors: p.successors.nodes,
 	}
-	p.environment.Send(&peerpb.Envelope{To: node, ToRole: meridianv1.Role_ROLE_REPLICA, Body: &peerpb.Envelope_PlacementReport{PlacementReport: report}})
+	lane := peerpb.Lane_LANE_CONTROL
+	if probe.IsReply && p.member.GetCommitLatency() >= slowCommitLatency {
+		lane = peerpb.Lane_LANE_DATA
+	}
+	p.environment.Send(&peerpb.Envelope{To: node, ToRole: meridianv1.Role_ROLE_REPLICA, Lane: lane, Body: &peerpb.Envelope_PlacementReport{PlacementReport: report}})
 }
 
 func (p *placement) tick(now clock.Instant, writeCount uint64, hasLogBacklog bool) {
 	p.speed.recordTick(now, hasLogBacklog)
+	p.continueHandover(now)
 	if membership := p.member.Membership(); membership != p.membership {
 		p.membership = membership
 		p.meter.SetPeers(p.member.ListOtherNodes(), now, p.environment.Random())
@@ -125,7 +139,19 @@ func (p *placement) checkLeaderSpeed(now clock.Instant) {
 	if successor := p.addEvidence(now); p.evidence[successor] >= requiredEvidence {
 		p.leaderRoundTrip, p.handedOverAt, p.evidence = p.meter.RoundTrip(), now, nil
 		p.environment.Logger().Warn("the leader's machine is slow", "round_trip", p.leaderRoundTrip, "apply_ps_per_byte", p.speed.applyCost)
-		p.member.TransferLeadership(func(node string) bool { return node == successor })
+		p.successor = successor
+		p.transferLeadership()
+	}
+}
+
+func (p *placement) transferLeadership() bool {
+	return p.member.TransferLeadership(func(node string) bool { return node == p.successor })
+}
+
+// continueHandover follows the member's tick, so no entry is proposed between two attempts.
+func (p *placement) continueHandover(now clock.Instant) {
+	if p.successor != "" && (now.Sub(p.handedOverAt) > maxHandoverDuration || !p.member.LacksEntries(p.successor) || !p.transferLeadership()) {
+		p.successor = ""
 	}
 }
 
@@ -141,10 +167,9 @@ func (p *placement) addEvidence(now clock.Instant) (best string) {
 		own, getRoundTrip = p.meter.MinRoundTrip(), (*peerpb.DelayProbe).GetMinRoundTripUs
 	}
 	for node, report := range p.meter.ListReports(now) {
-		roundTrip := peerdelay.FromMicroseconds(getRoundTrip(report.Probe))
-		expected := max(roundTrip*3/2+margin, peerdelay.FromMicroseconds(report.LeaderRoundTripUs)*5/4)
-		slowness := min(own.Seconds()/expected.Seconds(), p.getMaxGain(report))
-		if roundTrip == 0 || !p.member.IsCaughtUp(node) {
+		roundTripUs := getRoundTrip(report.Probe)
+		slowness := min(own.Seconds()/getExpectedRoundTrip(report, roundTripUs, margin).Seconds(), p.getMaxGain(report))
+		if slowness = max(slowness, p.getLinkSlowness(report)); roundTripUs == 0 || !p.member.IsCaughtUp(node) {
 			slowness = 0
 		}
 		p.evidence[node] = max(previous[node]+min(slowness-1, 1), 0)
@@ -172,6 +197,18 @@ func (p *placement) getMaxGain(report *peerpb.PlacementReport) float64 {
 		minSpeedup = minSurgeSpeedup
 	}
 	return max(speedup/minSpeedup, networkDelay.Seconds()/expectedDelay.Seconds())
+}
+
+// getLinkSlowness returns how many times too slow the leader's link is beside that of the sender of report. It takes
+// the mean, because packet loss spares the fastest samples. It subtracts the longest delay of a tick, which the leader's own work causes.
+func (p *placement) getLinkSlowness(report *peerpb.PlacementReport) float64 {
+	delay := p.meter.RoundTrip() - max(p.speed.ownDelay-actor.TickInterval, 0)
+	return delay.Seconds() / getExpectedRoundTrip(report, report.Probe.RoundTripUs, linkMargin).Seconds()
+}
+
+// getExpectedRoundTrip returns that of the sender of report as leader. It has roundTripUs as follower.
+func getExpectedRoundTrip(report *peerpb.PlacementReport, roundTripUs uint32, margin time.Duration) time.Duration {
+	return max(peerdelay.FromMicroseconds(roundTripUs)*3/2+margin, peerdelay.FromMicroseconds(report.LeaderRoundTripUs)*5/4)
 }
 
 // isComparable reports whether node has caught up with this leader, and would lead about as fast.

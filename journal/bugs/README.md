@@ -137,6 +137,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [HTTP bodies that are slow to decode ended other identities' locks](http-decoding-starves-a-node.md)
 - [Behind a common middleware, a paused HTTP holder blocked its successor](http-fence-behind-a-wrapped-writer.md)
 - [One HTTP instance ended the locks of its identity's others](http-renewal-reserve.md)
+- [A hung leader kept its followers for a second](hung-leader-repeated-its-heartbeats.md)
 - [Hung preparations left small sets without a leader](hung-preparations-in-small-sets.md)
 - [Hung preparations left elections without a leader](hung-preparations.md)
 - [A gateway whose router hung kept its clients](hung-router-kept-its-clients.md)
@@ -177,6 +178,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Watches named former leaders as current](late-watches-not-stale.md)
 - [A global election restarted the wait after an attestation](leader-change-after-an-attestation.md)
 - [A leader had no limit on watches](leader-had-no-limit-on-watches.md)
+- [A leader with a bad link never handed over](leader-with-a-bad-link-stayed.md)
 - [The status page named no leaderless election](leaderless-elections-had-no-names.md)
 - [`group add` fired `MeridianLeaseRunningOut`](lease-alert-after-group-add.md)
 - [Where Meridian promises less than its requirements](limits-of-the-promises.md)
@@ -187,6 +189,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Locks passed on before their work had stopped](locks-passed-on-before-the-work-stopped.md)
 - [The log fence could not check one record against two locks](log-fence-with-two-locks.md)
 - [The log window left a shared group's leader idle](log-window-idled-the-leader.md)
+- [After a brief overload, flow control throttled a load that the group could carry](log-window-on-a-lossy-link.md)
 - [Long queues stalled a group](long-queues-stalled-a-group.md)
 - [A waiter with a long TTL missed a free lock for a minute](long-waiter-missed-a-free-lock.md)
 - [Tests that excused too much](loosened-tests.md)

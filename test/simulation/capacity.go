@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
@@ -13,6 +14,7 @@ const (
 	copyCostDivisor = 8
 	// maxLinkQueueDelay is when the transport drops a message that it has not sent.
 	maxLinkQueueDelay = 3 * time.Second
+	packetSize        = 1400
 )
 
 // capacity limits the speed of actors and links. The zero value is unlimited.
@@ -60,7 +62,8 @@ func (r *role) sendWithinCapacity(envelope *peerpb.Envelope) {
 	r.chargeCopy(size)
 	departureAt := s.now + r.stepWork
 	if to := s.nodesByName[envelope.To]; to != nil && to != r.node {
-		bandwidth, queueEmptyAt := s.capacity.wanBandwidth, &s.network.links[r.node.index][to.index].queueEmptyAt[envelope.Lane]
+		route := &s.network.links[r.node.index][to.index]
+		bandwidth, queueEmptyAt := s.capacity.wanBandwidth, &route.queueEmptyAt[envelope.Lane]
 		if to.Region == r.node.Region {
 			bandwidth = s.capacity.lanBandwidth
 		}
@@ -68,8 +71,13 @@ func (r *role) sendWithinCapacity(envelope *peerpb.Envelope) {
 			s.countEvent("messages dropped by a full link")
 			return
 		}
-		departureAt = max(departureAt, *queueEmptyAt) + time.Duration(size)*time.Second/time.Duration(bandwidth)
+		departureAt = max(departureAt, *queueEmptyAt) + time.Duration(size)*time.Second/time.Duration(cmp.Or(route.bandwidth, bandwidth))
 		*queueEmptyAt = departureAt
+		if route.lossRate > 0 && s.random.drawBool(route.lossRate*float64(1+size/packetSize)) {
+			departureAt += route.retransmissionDelay
+		}
+		route.lastDepartureAt[envelope.Lane] = max(route.lastDepartureAt[envelope.Lane], departureAt)
+		departureAt = route.lastDepartureAt[envelope.Lane]
 	}
 	s.scheduleAt(departureAt, func() { s.sendEnvelope(r.node, envelope) })
 }

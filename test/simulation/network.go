@@ -59,8 +59,13 @@ type rule struct {
 
 // link is one direction between two nodes. Without a fault, each lane is in order.
 type link struct {
-	delay                       time.Duration
-	lastArrivalAt, queueEmptyAt [peerpb.Lane_LANE_BULK + 1]time.Duration
+	delay                                        time.Duration
+	lastArrivalAt, lastDepartureAt, queueEmptyAt [peerpb.Lane_LANE_BULK + 1]time.Duration
+	// These apply while the simulation has a capacity. bandwidth replaces that capacity's unless it is 0.
+	bandwidth int
+	// A lost packet delays its message, and the later ones of its lane, by retransmissionDelay.
+	lossRate            float64
+	retransmissionDelay time.Duration
 }
 
 type network struct {

@@ -98,10 +98,11 @@ func (s *simulation) measureNeighborInOrdinaryOverload() (electionCount int, nor
 
 // runNeighborOvertakesDominantIdentity checks the result of measureNeighborInOrdinaryOverload.
 //
-// Expected: the slowest cycle stays within the bound for any other flood, and the leader stays.
+// Expected: the slowest cycle stays within what the log window allows, and the leader stays.
 func runNeighborOvertakesDominantIdentity(s *simulation) {
+	const maxSlowdown, granularity = 3, 30 * time.Millisecond
 	electionCount, normalTime, overloadTime := s.measureNeighborInOrdinaryOverload()
-	s.expectCondition(overloadTime <= 2*normalTime+maxAddedLatency, "the slowest cycle stays near %s, but takes %s", normalTime, overloadTime)
+	s.expectCondition(overloadTime <= maxSlowdown*normalTime+granularity, "the slowest cycle stays near %s, but takes %s", normalTime, overloadTime)
 	s.expectCondition(electionCount == 0, "the leader stays")
 	s.finishScript()
 }

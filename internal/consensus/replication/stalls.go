@@ -48,6 +48,11 @@ func (m *Member) sampleCommitLatency(now clock.Instant) {
 	}
 }
 
+// GetCommitLatency returns how long this leader's entries currently take to commit, rounded up to ticks. It is 0 for a follower.
+func (m *Member) GetCommitLatency() time.Duration {
+	return max(m.writer.commitSample.previousLatency, m.writer.commitSample.age)
+}
+
 // getCommitDelay returns how long this leader has had uncommitted entries and committed none.
 func (m *Member) getCommitDelay() time.Duration {
 	return min(m.writer.commitSample.age, m.environment.Now().Sub(m.writer.commitSample.advancedAt))

@@ -95,7 +95,7 @@ func (g *group) appendRun(kind peerpb.BatchKind, run *flowcontrol.Run) {
 	openCost := queue.open.usage[flowcontrol.Sparse] + queue.open.usage[flowcontrol.Bulk]
 	// The leader lets only a batch without bulk runs overtake others.
 	mixesClasses := openCost > queue.open.usage[run.Class] && kind == peerpb.BatchKind_BATCH_KIND_WRITE && g.flow.IsContended(kind)
-	if mixesClasses || openCost+run.Cost > flowcontrol.MaxBatchCost {
+	if mixesClasses || openCost+run.Cost > g.flow.GetMaxBatchCost(kind, run.Class) {
 		g.sealBatch(kind)
 	}
 	if len(queue.segments) > 0 && queue.lastConnection == run.Connection && queue.lastIdentity == run.Identity {
