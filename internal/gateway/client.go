@@ -154,10 +154,13 @@ func (c *client) rejectForRate(retryAfter time.Duration, cause error) *meridianv
 // chargeRequest exempts the requests that keep a session alive or free resources. A gateway cannot tell
 // which of them are needed, and rejecting a needed one ends or prolongs a lock. Flow control bounds a
 // flood of them, or getReadPause if the gateway answers them itself. A request with an attach can create a
-// session, so it is charged. Its sender has not yet been told of any grant.
+// session, so it is charged. Its sender has not yet been told of any grant, unless it is a host agent that closes a session.
 func (r *requester) chargeRequest(request *meridianv1.Request) (retryAfter time.Duration, err error) {
 	if protocol.HasPriority(request.Operation) && request.Attach == nil {
 		return 0, nil
+	}
+	if request.Operation == meridianv1.Operation_OPERATION_CLOSE_SESSION {
+		return r.requestBuffer.quota.ConsumeWithDeficit()
 	}
 	return r.requestBuffer.quota.Consume()
 }

@@ -33,6 +33,8 @@ const (
 	minSaturatedSpeedup = 1.75
 	// minSurgeSpeedup replaces it after the load has risen. A leader's own sockets then take the processors from its apply.
 	minSurgeSpeedup = 3
+	// Only for balance, a follower's average apply cost may be at most maxSpreadSlowdown times the leader's. That of an equal machine is about 0.8 times.
+	maxSpreadSlowdown = 1.1
 	// handoverRetryDelay follows a handover that did not happen, which has paused the group too.
 	handoverRetryDelay = 10 * time.Second
 	// A link that is too slow for the log may delay only the connections that carry it. From slowCommitLatency,
@@ -60,6 +62,8 @@ type placement struct {
 	// isBusy is set if this replica led in the last window, with mostly sparse traffic.
 	isBusy   bool
 	evidence map[string]float64
+	// slowdowns averages each follower's apply cost over this leader's. Single windows differ by a factor of two between equal machines.
+	slowdowns map[string]float64
 	// leaderRoundTrip is the one that made this replica hand over at handedOverAt, or 0.
 	leaderRoundTrip time.Duration
 	handedOverAt    clock.Instant
@@ -107,6 +111,7 @@ func (p *placement) tick(now clock.Instant, writeCount uint64, hasLogBacklog boo
 		p.expireLeaderRecord(now)
 		p.checkLeaderSpeed(now)
 		p.rankSuccessors(now)
+		p.updateSlowdowns(now)
 		p.batchCount, p.totalWeight, p.bulkWeight = 0, 0, 0
 	}
 	isBusy, interval := p.isBusy, peerdelay.ProbeInterval
@@ -211,13 +216,24 @@ func getExpectedRoundTrip(report *peerpb.PlacementReport, roundTripUs uint32, ma
 	return max(peerdelay.FromMicroseconds(roundTripUs)*3/2+margin, peerdelay.FromMicroseconds(report.LeaderRoundTripUs)*5/4)
 }
 
+func (p *placement) updateSlowdowns(now clock.Instant) {
+	previous := p.slowdowns
+	p.slowdowns = map[string]float64{}
+	for node, report := range p.meter.ListReports(now) {
+		if speedup := p.speed.getSpeedup(report.ApplyCost); speedup > 0 && p.member.IsLeader() {
+			average := cmp.Or(previous[node], 1/speedup)
+			p.slowdowns[node] = average + min(1/speedup-average, average)/slownessSmoothing
+		}
+	}
+}
+
 // isComparable reports whether node has caught up with this leader, and would lead about as fast.
 func (p *placement) isComparable(node string, now clock.Instant) bool {
 	for name, report := range p.meter.ListReports(now) {
 		if name == node && report.Probe.RoundTripUs > 0 {
 			roundTrip := peerdelay.FromMicroseconds(max(report.Probe.RoundTripUs, report.LeaderRoundTripUs))
 			wouldHandBack := cmp.Or(p.speed.getSpeedup(report.ApplyCost), 1) < 1/minSaturatedSpeedup
-			return roundTrip <= p.meter.RoundTrip()+busyMargin && !wouldHandBack && p.member.IsCaughtUp(node)
+			return roundTrip <= p.meter.RoundTrip()+busyMargin && !wouldHandBack && p.slowdowns[node] <= maxSpreadSlowdown && p.member.IsCaughtUp(node)
 		}
 	}
 	return false

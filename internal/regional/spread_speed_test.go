@@ -52,3 +52,9 @@ func TestSpreadAvoidsAMachineThatLacksCPU(t *testing.T) {
 	require.True(t, runSpreadToFollower(t, 1), "an equally fast member gets the leadership")
 	require.False(t, runSpreadToFollower(t, slowdown), "a member with %d times the leader's apply cost became the leader", slowdown)
 }
+
+func TestSpreadAvoidsAMachineThatLacksAThirdOfItsCPU(t *testing.T) {
+	for _, slowdown := range []float64{1.5, 1.5 / 1.25} { // A leader's own cost includes its responses.
+		require.False(t, runSpreadToFollower(t, slowdown), "a member with %.1f times the leader's apply cost became the leader", slowdown)
+	}
+}

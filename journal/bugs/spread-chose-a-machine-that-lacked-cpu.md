@@ -5,6 +5,7 @@ It was a recorded known issue, seen in a run with several groups. The machine an
 The rule that spreads leaders compared only round trips. It now also passes over a follower that needs over 1.75 times as long as the leader to apply the log, the factor at which a saturated leader hands over.
 `TestSpreadAvoidsAMachineThatLacksCPU` shows it.
 
-**What remains.** A machine that is slower by less than that factor [still gets a group](../../docs/known-issues/spread-avoids-a-machine-that-lacks-a-third-of-its-cpu.md), as one did in a later run.
+**A smaller difference.** In a later run, a machine that lacked a third of its CPU still got a group. One window is too noisy for a lower factor, so the leader now also averages each follower's cost over its own, and allows 1.1.
+An equal machine has about 0.8, and that one would have 1.2. `TestSpreadAvoidsAMachineThatLacksAThirdOfItsCPU` was the expected failure. The run on separate machines was not repeated.
 
 **Cost.** A noisy window postpones a handover for balance by 3 s. A group with too little traffic has no apply time, so round trips alone still decide there.

@@ -43,9 +43,18 @@ func (i *Identity) OpenQuota(now time.Time) Quota {
 }
 
 // Consume uses the quota for one request, or returns an error and a retry delay.
-func (q *Quota) Consume() (retryAfter time.Duration, err error) {
-	if q.usedCount >= q.available {
-		return max(q.getRefillTime(q.usedCount-q.available+1), time.Millisecond),
+func (q *Quota) Consume() (retryAfter time.Duration, err error) { return q.consumeUpTo(q.available) }
+
+// ConsumeWithDeficit is Consume for a request that must not compete with the others. It may exceed the quota by
+// one second of the rate, but at least by minMaxDeficit requests. The deficit reduces later quotas.
+func (q *Quota) ConsumeWithDeficit() (retryAfter time.Duration, err error) {
+	const minMaxDeficit = 1024
+	return q.consumeUpTo(q.available + max(int(q.rate), minMaxDeficit))
+}
+
+func (q *Quota) consumeUpTo(maxCount int) (retryAfter time.Duration, err error) {
+	if q.usedCount >= maxCount {
+		return max(q.getRefillTime(q.usedCount-maxCount+1), time.Millisecond),
 			fmt.Errorf("identity %q has reached max_requests_per_second (%.0f) on this gateway", q.identity.Name, q.rate)
 	}
 	q.usedCount++

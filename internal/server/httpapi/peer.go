@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/cinderholt/meridian/internal/gateway/access"
 	"github.com/cinderholt/meridian/internal/gateway/rpcadapter"
@@ -25,7 +26,8 @@ type peer struct {
 	// endHandshake may be called repeatedly.
 	endHandshake func()
 	// yieldMutex gives the connection one position in the queue of identity.YieldingCalls.
-	yieldMutex sync.Mutex
+	yieldMutex   sync.Mutex
+	waitingCalls *semaphore.Weighted
 
 	mutex sync.Mutex
 	// identity counts the connection from its first admitted request, and then never changes.
@@ -45,7 +47,7 @@ func getPeer(request *http.Request) *peer { return request.Context().Value(peerK
 
 func (s *Server) addPeer(ctx context.Context, conn net.Conn) context.Context {
 	ctx, cancel := context.WithCancel(ctx)
-	added := &peer{conn: conn, cancelCalls: cancel}
+	added := &peer{conn: conn, cancelCalls: cancel, waitingCalls: semaphore.NewWeighted(maxWaitingCallCount)}
 	s.peers.Store(conn, added)
 	// After a failure, the listener's slower default probes apply.
 	_ = added.getSocket().SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: probeInterval, Interval: probeInterval, Count: probeCount})

@@ -28,7 +28,7 @@ func (s *Server) routeRequest(writer http.ResponseWriter, request *http.Request)
 
 func (s *Server) buildRoutes(queue *decodingQueue) http.Handler {
 	options := connect.WithHandlerOptions(
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(convertDisconnects), messageCharger{}),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(convertDisconnects), messageCharger{}, connect.UnaryInterceptorFunc(admitWaitingAcquisitions)),
 		connect.WithCompressMinBytes(minCompressedSize),
 		connect.WithCodec(jsonCodec{"json", queue}),
 		connect.WithCodec(jsonCodec{"json; charset=utf-8", queue}),
@@ -44,10 +44,10 @@ func (s *Server) buildRoutes(queue *decodingQueue) http.Handler {
 		path, handler := meridianv1connect.NewLockServiceHandler(s.service, options, connect.WithCodec(binaryCodec{queue: queue}))
 		handler = s.rejectForms(s.bindCaller(handler))
 		routes.Handle(path, handler)
-		routes.Handle(meridianv1connect.LockServiceWatchProcedure, limitUnsentOutput(handler))
-		routes.Handle(meridianv1connect.LockServiceWatchPrefixProcedure, limitUnsentOutput(handler))
-		routes.Handle("GET /v1/watch", limitUnsentOutput(s.bindCaller(http.HandlerFunc(s.serveWatch))))
-		routes.Handle("GET /v1/watch-prefix", limitUnsentOutput(s.bindCaller(http.HandlerFunc(s.servePrefixWatch))))
+		routes.Handle(meridianv1connect.LockServiceWatchProcedure, s.admitWatch(handler))
+		routes.Handle(meridianv1connect.LockServiceWatchPrefixProcedure, s.admitWatch(handler))
+		routes.Handle("GET /v1/watch", s.admitWatch(s.bindCaller(http.HandlerFunc(s.serveWatch))))
+		routes.Handle("GET /v1/watch-prefix", s.admitWatch(s.bindCaller(http.HandlerFunc(s.servePrefixWatch))))
 		routes.Handle("GET /{$}", s.admitReport(s.bindCaller(webui.NewPage(s.service, s.options.TakeSample, s.options.GetConfig))))
 		routes.Handle("GET /static/{file}", webui.NewAssetHandler())
 	}

@@ -36,9 +36,8 @@ const (
 	// shutdownTimeout is how long Close lets the calls finish their sent writes, and write their responses.
 	shutdownTimeout = 2 * time.Second
 
-	maxHeaderSize           = 16 << 10
-	maxHTTP2FrameSize       = 16 << 10
-	maxStreamsPerConnection = 1024
+	maxHeaderSize     = 16 << 10
+	maxHTTP2FrameSize = 16 << 10
 )
 
 // Options configures a Server.

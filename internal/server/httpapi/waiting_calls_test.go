@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/testutil/knownissuetest"
 )
 
 func TestOpenCallsBlockNoRenewal(t *testing.T) {
@@ -33,5 +32,12 @@ func TestOpenCallsBlockNoRenewal(t *testing.T) {
 	ctx, cancel := context.WithTimeout(httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{WroteHeaders: func() { isSent.Store(true) }}), renewalTimeout)
 	defer cancel()
 	_, err := holder.RenewSessions(ctx, &meridianv1.RenewSessionsRequest{Sessions: []string{session}})
-	knownissuetest.ExpectFailure(t, knownissuetest.Check(err == nil, "the renewal (sent: %t) fails: %v", isSent.Load(), err), `\(sent: false\) fails: deadline_exceeded`)
+	require.NoError(t, err, "the renewal was sent: %t", isSent.Load())
+
+	states, err := holder.Watch(t.Context(), &meridianv1.WatchRequest{Lock: lockPath})
+	require.NoError(t, err)
+	require.False(t, states.Receive())
+	require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(states.Err()), states.Err())
+	_, err = holder.Acquire(t.Context(), &meridianv1.AcquireRequest{Session: session, Lock: lockPath + "-other", AcquireId: 2, WaitMs: 1000})
+	require.ErrorContains(t, err, "1024 watches and waiting acquisitions")
 }

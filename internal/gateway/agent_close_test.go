@@ -9,7 +9,6 @@ import (
 	"github.com/cinderholt/meridian/internal/agent/multiplexer"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/protocol"
-	"github.com/cinderholt/meridian/internal/testutil/knownissuetest"
 )
 
 // buildAgentClose returns the request that a host agent sends when the process of a bound session exits.
@@ -36,11 +35,8 @@ func TestRateLimitDelaysNoReleaseOnExit(t *testing.T) {
 	f.gateway.SetConfig(&config.Config{Access: f.config.Access, Limits: []config.IdentityLimits{{Identity: "worker", MaxRequestsPerSecond: 1}}})
 	agent := f.connect("worker")
 	agent.sendCopies(buildAgentClose(t), closeCount)
-	var failure error
 	for range closeCount {
-		if response := agent.receiveResponse(); failure == nil {
-			failure = knownissuetest.Check(response.Status == meridianv1.Status_STATUS_OK, "a close gets %s: %s", response.Status, response.Message)
-		}
+		response := agent.receiveResponse()
+		require.Equal(t, meridianv1.Status_STATUS_OK, response.Status, response.Message)
 	}
-	knownissuetest.ExpectFailure(t, failure, "RESOURCE_EXHAUSTED: .*max_requests_per_second")
 }
