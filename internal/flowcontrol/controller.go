@@ -314,6 +314,16 @@ func (c *Controller) adjustWindow(state *kindState, class Class, answeredCost in
 	state.reductions[class] = maxWindows[class] - min(max(window, minReducedWindow), maxWindows[class])
 }
 
+// RecordWriteTimeout takes a batch of writes that got no answer in time. It may still use a slow link. A window
+// that only answers reduce would add as much again, so no later batch would be in time either. A remote window follows its link in any case.
+func (c *Controller) RecordWriteTimeout() {
+	if !c.isRemote {
+		for class, window := range maxWindows {
+			c.kinds[peerpb.BatchKind_BATCH_KIND_WRITE].reductions[class] = window - minReducedWindow
+		}
+	}
+}
+
 // RecordRealCost takes what the leader reports for a batch of reads with usage.
 func (c *Controller) RecordRealCost(usage Usage, realCost int) {
 	c.kinds[peerpb.BatchKind_BATCH_KIND_READ].throttle.recordRealCost(max(usage[Sparse]+usage[Bulk], 1), realCost)

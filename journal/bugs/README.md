@@ -238,6 +238,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [One sender could take all of a shared limit](one-sender-took-a-shared-limit.md)
 - [A one-way cut of the owner ended remote `fast` holders](one-way-cut-ended-remote-fast-holders.md)
 - [Late takeovers after a one-way cut](one-way-cuts.md)
+- [1,024 open gRPC calls blocked the renewals on their connection](open-calls-blocked-renewals.md)
 - [The order book example failed over in 3.2 s instead of 12 ms](orderbook-example-waited-for-expiry.md)
 - [An outdated group beside a new global log](outdated-group-beside-a-new-global-log.md)
 - [An init with an outdated file ended every lock, or gave two holders](outdated-init-started-a-second-log.md)
@@ -285,6 +286,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Python campaigns outlived their terms](python-stop-notices.md)
 - [Reports of a wrong queue order on a busy machine](queue-order-on-a-busy-machine.md)
 - [A duration that was raised soon after it was lowered](raised-duration.md)
+- [A rate limit delayed the host agent's release on exit](rate-limit-delayed-release-on-exit.md)
 - [A read beside the discovery of damage listed neither the holder nor a gap](read-beside-damage-omitted-the-holder.md)
 - [A new process group outlived a killed watchdog](reaper-of-the-watchdog.md)
 - [The reboot of a move's destination gave two holders](rebooted-move-destination.md)
@@ -426,6 +428,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A takeover revived a session that was reported as expired](takeover-revived-an-expired-session.md)
 - [A takeover's displayed time was up to 4 s early](takeover-time-was-early.md)
 - [`--timeout` exited with 69 while connecting](timeout-while-connecting.md)
+- [On saturated links, a group completed no write at all](timeouts-refilled-the-window.md)
 - [Tokens ahead of the wall clock](tokens-ahead-of-the-clock.md)
 - [Two checks had become weaker, and a fault run could miss its extension](two-checks-made-strict-again.md)
 - [Two multi-lock acquisitions of one session starved](two-multi-lock-waiters-starve.md)

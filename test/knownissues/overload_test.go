@@ -19,6 +19,7 @@ import (
 	"github.com/cinderholt/meridian/internal/platform/pki"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/testutil/knownissuetest"
+	"github.com/cinderholt/meridian/test/simulation"
 )
 
 // This test is not parallel, so that it starves no other cluster.
@@ -47,6 +48,10 @@ func TestOverloadIsRejectedPromptly(t *testing.T) {
 	require.NotZero(t, p99, "the group was not overloaded")
 	failure := knownissuetest.Check(p99 <= maxDelay, "the p99 of the RESOURCE_EXHAUSTED responses is %s", p99)
 	knownissuetest.ExpectFailure(t, failure, "RESOURCE_EXHAUSTED responses")
+}
+
+func TestSaturatedLinksKeepTheirGoodput(t *testing.T) {
+	expectSimulatedFailure(t, simulation.GoodputOnSaturatedLinks, `the answers per interval fall from [1-9]\d* to 0\b`)
 }
 
 // overloadGroup returns the sorted delays of the rejections, while another identity takes ten locks per second.

@@ -13,6 +13,7 @@ func init() {
 		{"handover-for-packet-loss", "regional/placement.go", "slowness = max(slowness, p.getLinkSlowness(report)); ", ""},
 		{"handover-continues", "regional/placement.go", "p.continueHandover(now)", ""},
 		{"window-has-several-batches", "gateway/routing/group.go", "g.flow.GetMaxBatchCost(kind, run.Class)", "flowcontrol.MaxBatchCost"},
+		{"timeout-shrinks-the-window", "gateway/routing/retransmission.go", "g.flow.RecordWriteTimeout()", ""},
 		{"HANDOVER_NEEDS_GAIN", "regional/placement.go", "if !p.speed.isSaturated && (speedup == 0 || speedup >= 1) {", "if true {"},
 	}...)
 	unitTestMutations = append(unitTestMutations, []mutation{

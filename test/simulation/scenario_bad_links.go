@@ -9,13 +9,18 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
+// GoodputOnSaturatedLinks is one of KnownIssues.
+var GoodputOnSaturatedLinks = Scenario{"goodput-on-saturated-links", runGoodputOnSaturatedLinks}
+
 func init() {
+	KnownIssues = append(KnownIssues, GoodputOnSaturatedLinks)
 	LongDirected = append(LongDirected,
 		Scenario{"leader-with-limited-bandwidth", func(s *simulation) { s.runLeaderWithBadLink(func(l *link) { l.bandwidth = 150e3 }) }},
 		Scenario{"leader-with-packet-loss", func(s *simulation) {
 			s.runLeaderWithBadLink(func(l *link) { l.lossRate, l.retransmissionDelay = 0.05, 200*time.Millisecond })
 		}},
 		Scenario{"group-with-packet-loss", runGroupWithPacketLoss},
+		Scenario{"goodput-returns-after-timeouts", runGoodputReturnsAfterTimeouts},
 	)
 }
 
@@ -136,4 +141,34 @@ func runGroupWithPacketLoss(s *simulation) {
 	s.expectCondition(latency <= 4*retransmissionDelay && load.rejectedCount == 0, "the median latency is %s, and %d requests were rejected", latency, load.rejectedCount)
 	load.isStopped = true
 	s.finishScript()
+}
+
+// countAnswersOnSaturatedLinks lets all links of a group carry a tenth of its load. It returns the answers in each of 15 intervals.
+func (s *simulation) countAnswersOnSaturatedLinks() (counts []int) {
+	load := s.startSteadyLoad()
+	s.degradeLinks(func(l *link) { l.bandwidth = 40e3 }, s.listRegionNodes("a")...)
+	for range 15 {
+		s.measureMedianLatency(load, 2*time.Second)
+		counts = append(counts, len(load.latencies))
+	}
+	load.isStopped = true
+	s.degradeLinks(func(l *link) { l.bandwidth = 0 }, s.listRegionNodes("a")...)
+	return counts
+}
+
+// runGoodputReturnsAfterTimeouts checks the end of countAnswersOnSaturatedLinks.
+//
+// Expected: the group completes at least half as much as at first.
+func runGoodputReturnsAfterTimeouts(s *simulation) {
+	counts := s.countAnswersOnSaturatedLinks()
+	s.expectCondition(2*slices.Max(counts[len(counts)-3:]) >= counts[0], "the goodput returns, but the answers per interval are %v", counts)
+	s.finishScript()
+}
+
+// runGoodputOnSaturatedLinks checks all of countAnswersOnSaturatedLinks.
+//
+// Expected: the group always completes at least half as much as at first.
+func runGoodputOnSaturatedLinks(s *simulation) {
+	counts := s.countAnswersOnSaturatedLinks()
+	s.finishKnownIssue(2*slices.Min(counts) >= counts[0], "the answers per interval fall from %d to %d", counts[0], slices.Min(counts))
 }

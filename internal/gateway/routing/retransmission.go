@@ -25,6 +25,9 @@ func (g *group) checkBatches() {
 		queue := &g.queues[kind]
 		isOvertaken := queue.highestAnsweredID > batch.lastIDAtSend
 		if now >= batch.getExpiryTime() || isOvertaken && batch.requestCount == 0 {
+			if kind == peerpb.BatchKind_BATCH_KIND_WRITE && batch.requestCount > 0 && !batch.isDelayed {
+				g.flow.RecordWriteTimeout()
+			}
 			g.rejectUnansweredBatch(batch)
 			continue
 		}
