@@ -7,3 +7,4 @@
 | [Saturated links](../docs/known-issues/saturated-links-keep-their-goodput.md) | A retransmitted batch counts as late: no effect. [A timeout shrinks the windows](bugs/timeouts-refilled-the-window.md): kept | The pause remains. Before the first timeout, a local window shrinks only while the leader reports overload, so that a slow link alone does not reduce it |
 | [Scattered IDs](../docs/known-issues/single-use-acquisition-is-charged-for-its-gaps.md) | Analysis only | A gateway cannot see the cost: once a session has 1,024 ranges, consecutive IDs rewrite them too. The surcharge of a cancellation would make every identity's HTTP traffic bulk above about 800 calls/s and gateway. A fix needs the apply time per identity at the leader, or ranges that are updated in place |
 | [Late rejections](../docs/known-issues/overload-is-rejected-promptly.md) | None beyond [the earlier ones](bugs/late-rejections-of-pipelined-floods.md) | The requests wait in the sender's own socket |
+| [A busy gateway](../docs/known-issues/busy-gateway-hides-delay-spikes.md) | A temporary build sent datagram copies on a saturated machine too | Its test passed, in one run. Not kept: the rule keeps copies from holding a machine saturated, and that case was not measured. The allowance for scheduling delays may already be enough for it |
