@@ -96,13 +96,15 @@ func (r *Replica) getEntryStamp() (stamp lockstate.EntryStamp) {
 		return stamp
 	}
 	// The time is in every entry, because a directory in the pipeline may enable a history.
-	if stamp.WallTime = r.grants.readWallClock().UnixMicro(); r.state.RecordsGrants() {
-		now := r.environment.Now()
-		r.grants.stampedAt = now
-		for policy := range lockstate.PolicyCount {
-			if r.getLeaseRemainder(policy, now) == 0 {
-				stamp.UnleasedPolicies |= 1 << policy
-			}
+	if stamp.WallTime = r.grants.readWallClock().UnixMicro(); !r.state.RecordsGrants() {
+		stamp.UnleasedPolicies = 1<<lockstate.PolicyCount - 1 // Its first block then awaits a later entry. Guard FIRST_BLOCK_AWAITS_LEASE.
+		return stamp
+	}
+	now := r.environment.Now()
+	r.grants.stampedAt = now
+	for policy := range lockstate.PolicyCount {
+		if r.getLeaseRemainder(policy, now) == 0 {
+			stamp.UnleasedPolicies |= 1 << policy
 		}
 	}
 	return stamp

@@ -12,6 +12,7 @@ func init() {
 		{"SPILLS_KEEP_HELD_RECORDS", "regional/grantarchive/spills.go", "if len(write.HeldRecords) > 0 {", "if false {"},
 		{"SPILLS_PRECEDE_LIMITS", "regional/grant_history.go", "if len(g.spills.finalWrites) == 0 {", "if true {"},
 		{"GRANTS_AWAIT_LEASE", recorder, " && pending.lastIndex <= t.shared.grants.leasedIndexes[t.Namespace.Policy]", ""},
+		{"FIRST_BLOCK_AWAITS_LEASE", "regional/grant_history.go", "stamp.UnleasedPolicies = 1<<lockstate.PolicyCount - 1 //", "//"},
 		{"GRANTS_AWAIT_SECONDARY", recorder, "t.tracker != nil && min(pending.dependency, ", "false && min(pending.dependency, "},
 		{"cursor-of-another-history", "regional/grantlog/archive.go", "case source != history:", "case false:"},
 		{"CURSOR_NAMES_LOG", "regional/lockstate/grant_reads.go", " && cursor.LogID != c.view.LogId:", " && false:"},
