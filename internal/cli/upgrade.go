@@ -22,13 +22,8 @@ Only servers that run with MERIDIAN_UPGRADE=manual wait for this command. It can
 }
 
 func finishUpgrade(ctx context.Context, call *invocation) error {
-	err := call.waitUntilDone(ctx, func() (string, error) {
-		if isFinished, err := clusterstatus.AdvanceUpgrade(ctx, call); isFinished || err != nil {
-			return "", err
-		}
-		return "the groups and the global log to raise their formats", nil
-	})
-	if err != nil {
+	var finisher clusterstatus.UpgradeFinisher
+	if err := call.waitUntilDone(ctx, func() (string, error) { return finisher.AdvanceUpgrade(ctx, call) }); err != nil {
 		return err
 	}
 	return call.printResult("the upgrade is finished")

@@ -119,32 +119,41 @@ func (b *builder) checkUpgrade() {
 	}
 }
 
-// AdvanceUpgrade sends FinishUpgrade to the replicas that wait for it, and reports whether the upgrade
+// UpgradeFinisher is one run of `upgrade finish`. The zero value is ready for use.
+type UpgradeFinisher struct {
+	// hasStarted is set once a replica may have received FinishUpgrade. A rejection would then be untrue.
+	hasStarted bool
+}
+
+// AdvanceUpgrade sends FinishUpgrade to the replicas that wait for it, and returns what is awaited, or "" once the upgrade
 // has finished. It sends nothing while a node runs the previous release, or a member does not answer.
-func AdvanceUpgrade(ctx context.Context, source Source) (isFinished bool, err error) {
+func (f *UpgradeFinisher) AdvanceUpgrade(ctx context.Context, source Source) (pending string, err error) {
 	o, err := collectObservation(ctx, source)
 	if err != nil {
-		return false, err
+		return "", err
 	}
 	progress := o.getUpgradeProgress()
 	switch {
 	case o.directoryErr != nil:
-		return false, o.directoryErr
+		return "", o.directoryErr
 	case progress.latestVersion < directory.LatestVersion:
-		return false, fmt.Errorf("%w: every node runs an earlier release: %s", clientcore.ErrFailedPrecondition, DescribeReleases(o.listReleases()))
+		return "", fmt.Errorf("%w: every node runs an earlier release: %s", clientcore.ErrFailedPrecondition, DescribeReleases(o.listReleases()))
 	case o.directory.GetVersion() >= progress.latestVersion:
-		return true, nil
+		return "", nil
+	case progress.describeBlocker() != "" && f.hasStarted:
+		return "the rest of the upgrade; some groups may have the new format, so no node can go back, but " + progress.describeBlocker(), nil
 	case progress.describeBlocker() != "":
-		return false, fmt.Errorf("%w: the upgrade cannot finish, because %s", clientcore.ErrFailedPrecondition, progress.describeBlocker())
+		return "", fmt.Errorf("%w: the upgrade cannot finish, because %s", clientcore.ErrFailedPrecondition, progress.describeBlocker())
 	}
 	for target, status := range o.statuses {
 		if !status.DefersUpgrade {
 			continue
 		}
+		f.hasStarted = true
 		action := &meridianv1.AdminRequest_FinishUpgrade{FinishUpgrade: &meridianv1.FinishUpgrade{}}
 		if _, err := source.Admin(ctx, &meridianv1.AdminRequest{Node: target.node, Role: target.role, Group: target.group, Action: action}); err != nil {
-			return false, fmt.Errorf("some groups may have the new format, but node %s did not confirm, so repeat the command: %w", target.node, err)
+			return "", fmt.Errorf("some groups may have the new format, but node %s did not confirm, so repeat the command: %w", target.node, err)
 		}
 	}
-	return false, nil
+	return "the groups and the global log to raise their formats", nil
 }
