@@ -100,6 +100,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [`lock` warned of a process that had not survived SIGKILL](false-sigkill-warning.md)
 - [Behind a load balancer, a cut-off gateway ended `fast` holders](fast-holders-behind-a-load-balancer.md)
 - [A `fast` move over a slow link ended local holders](fast-move-over-a-slow-link-ended-holders.md)
+- [A `fast` takeover repeated the wait of a recent move](fast-takeover-repeated-the-wait-of-a-move.md)
 - [The `fast` policy ended remote holders after a change of the policy or the lease](fast-validities-did-not-follow-the-lease.md)
 - [A remote fast session outlasted the wait of a global recovery](fast-validity-outlasted-a-recovery.md)
 - [The fence ignored a table that had marks](fence-ignored-a-table-with-marks.md)
@@ -130,6 +131,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [One history's reader or secondary failed the others](histories-affected-their-neighbors.md)
 - [A history accepted another cluster's cursor, and times in the future](history-answered-foreign-queries.md)
 - [Histories were deleted by one clock, or by outdated limits](history-deleted-too-early.md)
+- [A history denied its grants after a revert](history-denied-grants-after-a-revert.md)
 - [The history's file could stop a server, or list two holders](history-file-stopped-servers.md)
 - [Planned moves ended live holders](holders-lost-in-moves.md)
 - [Minimum holds and missed turns changed the order of a queue](holds-and-turns-changed-the-queue-order.md)
@@ -304,6 +306,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Rejected, canceled and failed calls acted later](rejected-calls-act-later.md)
 - [Rejected revocations, resignations and tries took effect](rejected-election-calls-take-effect.md)
 - [A rejected list change ended terms](rejected-list-change.md)
+- [A rejected `upgrade finish` took effect](rejected-upgrade-finish-took-effect.md)
 - [Rejected waiters exhausted a gateway's memory](rejected-waiters-exhausted-a-gateway.md)
 - [A new group needed an attestation after a power failure during a rejoin](rejoin-of-an-unrecorded-group.md)
 - [The agent released a lock while the holder's child still worked](release-on-exit-is-opt-in.md)

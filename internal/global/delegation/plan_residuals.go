@@ -12,7 +12,7 @@ import (
 )
 
 // The leader logs the progress of a residual validity that is long, or that began before its term had lasted as long.
-// Repeated restarts of every voter then cannot prolong it forever.
+// Repeated restarts of every voter then cannot prolong it forever. It also does so before a takeover, which starts the logged remainder again.
 const (
 	maxResidualStep      = 10 * time.Second
 	minResidualStepCount = 8
@@ -81,6 +81,11 @@ func (t *ResidualTimers) ObserveState(state *State, now clock.Instant) {
 // planResiduals rounds each value down to one at which something changes, so that a repeated command is recognized.
 func (p *planner) planResiduals() {
 	elapsedByIndex, indexBySource := map[uint64]uint32{}, map[string]uint64{}
+	isTakeoverPending := len(p.residuals.distinct) > 0 && slices.ContainsFunc(p.state.Directory.Groups, func(group *meridianv1.Group) bool {
+		return slices.ContainsFunc(group.Leases, func(lease *meridianv1.Lease) bool {
+			return lease.Revoked && p.census.isLeaseUsed(LeaseID{group.Name, lease.Policy})
+		})
+	})
 	for _, residual := range p.residuals.distinct {
 		if source := residual.SourceGroup; source != "" {
 			if p.reports.registeredIndexes[source] >= protocol.DirectoryIndex(residual.Index) { // Guard SOURCE_APPLIED.
@@ -93,7 +98,7 @@ func (p *planner) planResiduals() {
 		switch {
 		case elapsed >= duration:
 			elapsed = duration
-		case duration > protocol.MaxValidity, timer.first.observedAt <= p.leaderSince.Add(duration):
+		case duration > protocol.MaxValidity, timer.first.observedAt <= p.leaderSince.Add(duration), isTakeoverPending:
 			elapsed = elapsed.Truncate(min(maxResidualStep, duration/minResidualStepCount))
 		default:
 			continue
