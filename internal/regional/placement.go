@@ -42,8 +42,9 @@ const (
 	slowCommitLatency = 5 * actor.TickInterval / 2
 	// linkMargin is the margin for a delay that neither the leader's load nor its speed needs to confirm.
 	linkMargin = 20 * time.Millisecond
-	// Over a slow link, the last entries may not reach the successor within the election timeout. The handover then continues for up to maxHandoverDuration.
-	maxHandoverDuration = 2 * time.Second
+	// Over a slow link, the last entries may not reach the successor within the election timeout. The handover
+	// then continues for up to handoverMargin plus twice the commit latency.
+	handoverMargin = time.Second
 )
 
 // placement moves a group's leadership off a slow machine (docs/design/steering.md).
@@ -67,8 +68,9 @@ type placement struct {
 	// leaderRoundTrip is the one that made this replica hand over at handedOverAt, or 0.
 	leaderRoundTrip time.Duration
 	handedOverAt    clock.Instant
-	// successor is set until it has the last entry.
-	successor string
+	// successor is set until it has the last entry, or until handoverEndsAt.
+	successor      string
+	handoverEndsAt clock.Instant
 }
 
 func (p *placement) countBatch(batch *peerpb.Batch) {
@@ -144,7 +146,7 @@ func (p *placement) checkLeaderSpeed(now clock.Instant) {
 	if successor := p.addEvidence(now); p.evidence[successor] >= requiredEvidence {
 		p.leaderRoundTrip, p.handedOverAt, p.evidence = p.meter.RoundTrip(), now, nil
 		p.environment.Logger().Warn("the leader's machine is slow", "round_trip", p.leaderRoundTrip, "apply_ps_per_byte", p.speed.applyCost)
-		p.successor = successor
+		p.successor, p.handoverEndsAt = successor, now.Add(handoverMargin+2*p.member.GetCommitLatency())
 		p.transferLeadership()
 	}
 }
@@ -155,7 +157,7 @@ func (p *placement) transferLeadership() bool {
 
 // continueHandover follows the member's tick, so no entry is proposed between two attempts.
 func (p *placement) continueHandover(now clock.Instant) {
-	if p.successor != "" && (now.Sub(p.handedOverAt) > maxHandoverDuration || !p.member.LacksEntries(p.successor) || !p.transferLeadership()) {
+	if p.successor != "" && (now > p.handoverEndsAt || !p.member.LacksEntries(p.successor) || !p.transferLeadership()) {
 		p.successor = ""
 	}
 }

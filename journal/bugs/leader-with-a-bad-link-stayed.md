@@ -19,9 +19,9 @@ So this part is no regression. [The log window](log-window-on-a-lossy-link.md) w
 2. Writes waited, so the leader counted as saturated, although its thread was busy for 5% of the time. Only its fastest samples then counted as the network's fault, and packet loss spares those.
 3. A handover ended after the election timeout, before the last entries had reached the successor. The next attempt came 10 s later.
 
-**Fix.** While commits are slow, the leader answers probes on the data lane. Its mean round trip counts in any state, less the longest delay of its ticks, and with a margin of 20 ms. A handover is repeated for up to 2 s while the successor lacks entries.
+**Fix.** While commits are slow, the leader answers probes on the data lane. Its mean round trip counts in any state, less the longest delay of its ticks, and with a margin of 20 ms. A handover is repeated while the successor lacks entries, for up to 1 s plus twice the commit latency. A fixed 2 s was too short on a link that carried an eighth of the load.
 Subtracting twice that delay took up to 9 s to hand over in the simulator.
 
-**Tests.** The simulator's `leader-with-limited-bandwidth` and `leader-with-packet-loss`.
+**Tests.** The simulator's `leader-with-limited-bandwidth`, `handover-behind-a-long-queue` and `leader-with-packet-loss`.
 
 **Cost.** Nothing measures a follower's bandwidth. If a load fills the link of every machine as leader, each leads once in five minutes.

@@ -19,6 +19,7 @@ func init() {
 		Scenario{"leader-with-packet-loss", func(s *simulation) {
 			s.runLeaderWithBadLink(func(l *link) { l.lossRate, l.retransmissionDelay = 0.05, 200*time.Millisecond })
 		}},
+		Scenario{"handover-behind-a-long-queue", runHandoverBehindLongQueue},
 		Scenario{"group-with-packet-loss", runGroupWithPacketLoss},
 		Scenario{"goodput-returns-after-timeouts", runGoodputReturnsAfterTimeouts},
 	)
@@ -122,6 +123,22 @@ func (s *simulation) runLeaderWithBadLink(degrade func(*link)) {
 	s.expectCondition(latency <= 4*normalLatency && electionCount == 1, "the median latency is %s instead of %s, after %d elections", latency, normalLatency, electionCount)
 	load.isStopped = true
 	s.degradeLinks(func(l *link) { l.bandwidth, l.lossRate = 0, 0 }, leader.node)
+	s.finishScript()
+}
+
+// runHandoverBehindLongQueue lets a leader's links carry an eighth of its load, so its last entries need seconds.
+//
+// Expected: its first handover succeeds.
+func runHandoverBehindLongQueue(s *simulation) {
+	load := s.startSteadyLoad()
+	leader := s.groups[0].findLeader()
+	s.degradeLinks(func(l *link) { l.bandwidth = 50e3 }, leader.node)
+	for deadline := s.now + 2*steeringTimeout; s.now < deadline && s.groups[0].findLeader() == leader; {
+		s.runFor(exchangeTime)
+	}
+	s.expectCondition(s.groups[0].findLeader() != leader, "%s has handed over", leader)
+	load.isStopped = true
+	s.degradeLinks(func(l *link) { l.bandwidth = 0 }, leader.node)
 	s.finishScript()
 }
 
