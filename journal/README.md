@@ -14,6 +14,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [The asyncio elector separates a term's work from its cleanup](asyncio-terms.md)
 - [Open issues of the clients: what was tried](attempts-clients.md)
 - [Attempts at the open issues of flow control](attempts-flow.md)
+- [Attempts at the open issues of the history](attempts-history.md)
 - [Known issues of recovery that stay open](attempts-recovery.md)
 - [Attempts at open issues of sessions and waiters](attempts-sessions.md)
 - [Election sets with bad instances](bad-electors.md)

@@ -58,6 +58,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [`init` accepted a damaged or foreign backup](damaged-backup.md)
 - [A damaged store of another member](damaged-foreign-store.md)
 - [One damaged page deleted all histories of a replica](damaged-page-deleted-a-history-file.md)
+- [A damaged root page hid a replica's whole history](damaged-root-page-hid-a-history.md)
 - [A cut link while the best relays are down](dead-relay-candidates.md)
 - [Dead and abandoned waiters blocked locks](dead-waiters-block-locks.md)
 - [Delay spikes reorder live waiters](delay-spikes-reorder-waiters.md)
@@ -249,6 +250,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A surviving leader delayed a recovery](partial-power-failure.md)
 - [A reload that was applied, but logged as ignored](partly-failed-reload.md)
 - [A paused conversion deleted new records, and kept older ones](paused-conversion-deleted-new-records.md)
+- [A paused conversion kept only 16 MiB of new records](paused-conversion-kept-16-mib.md)
 - [A paused conversion lost a history](paused-conversion-lost-a-history.md)
 - [A paused node still served requests](paused-nodes-served-requests.md)
 - [A PING replaced the directory position of a test vector](ping-replaced-the-position-of-a-vector.md)
@@ -448,6 +450,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A copied volume in a container gave two holders](unknown-machine-identity.md)
 - [A recovery ignored an unlisted node during an upgrade](unlisted-nodes-during-an-upgrade.md)
 - [A restore beside unlisted nodes gave two holders](unlisted-nodes-in-recovery.md)
+- [A cursor from release 0.7.0 was accepted by another cluster](unnamed-cursor-was-accepted.md)
 - [Suspected bugs that were tried on the real programs](unsettled-reports.md)
 - [Untrue messages of status, init and the configuration's parser](untrue-advice-of-status-and-init.md)
 - [Untrue answers to operators and HTTP callers](untrue-answers.md)

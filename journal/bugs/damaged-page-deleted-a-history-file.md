@@ -7,5 +7,5 @@
 - **Rejected.** Deleting only the damaged segment in place: SQLite reads the damaged page again to free it or to reuse its key. Reading without page checksums would survive a flipped bit in a root page, but no lost sector.
 - **Cost.** The copy needs as much disk as the file. On an almost full disk the rest is deleted, as before, because a paused copy would keep the space that the fetch from other replicas needs.
   Records that are not copied or fetched yet show as a gap.
-- **What remains.** [A damaged root page](../../docs/known-issues/damaged-root-page-costs-no-record.md) hides all that is below it. Finding those pages needs a reader of SQLite's file format.
+- **What remains.** A damaged root page hid all that was below it, until [a later fix](damaged-root-page-hid-a-history.md).
 - **Tests.** `TestDamagedPageCostsOnlyItsOwnRecords`, `TestSalvageOutlastsARestartAndFurtherDamage`, `TestMisplacedPageInventsAndHidesNoGrant`.

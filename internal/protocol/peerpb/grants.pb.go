@@ -196,8 +196,10 @@ type GrantSegment struct {
 	OpenCount uint64 `protobuf:"varint,5,opt,name=open_count,json=openCount,proto3" json:"open_count,omitempty"`
 	LastEndUs int64  `protobuf:"varint,6,opt,name=last_end_us,json=lastEndUs,proto3" json:"last_end_us,omitempty"`
 	// Bounds the times of the block's own events.
-	FirstEventUs  int64 `protobuf:"varint,7,opt,name=first_event_us,json=firstEventUs,proto3" json:"first_event_us,omitempty"`
-	LastEventUs   int64 `protobuf:"varint,8,opt,name=last_event_us,json=lastEventUs,proto3" json:"last_event_us,omitempty"`
+	FirstEventUs int64 `protobuf:"varint,7,opt,name=first_event_us,json=firstEventUs,proto3" json:"first_event_us,omitempty"`
+	LastEventUs  int64 `protobuf:"varint,8,opt,name=last_event_us,json=lastEventUs,proto3" json:"last_event_us,omitempty"`
+	// The CRC-32C of all compressed parts. It is 0 in a file of format 1.
+	PartsChecksum uint32 `protobuf:"fixed32,9,opt,name=parts_checksum,json=partsChecksum,proto3" json:"parts_checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -284,6 +286,13 @@ func (x *GrantSegment) GetFirstEventUs() int64 {
 func (x *GrantSegment) GetLastEventUs() int64 {
 	if x != nil {
 		return x.LastEventUs
+	}
+	return 0
+}
+
+func (x *GrantSegment) GetPartsChecksum() uint32 {
+	if x != nil {
+		return x.PartsChecksum
 	}
 	return 0
 }
@@ -829,7 +838,7 @@ const file_internal_protocol_peerpb_grants_proto_rawDesc = "" +
 	"\tgap_cause\x18\x05 \x01(\x0e2\x15.meridian.v1.GapCauseR\bgapCause\x12\x18\n" +
 	"\arecords\x18\x06 \x01(\fR\arecords\x12$\n" +
 	"\x0erecorded_at_us\x18\a \x01(\x03R\frecordedAtUs\x12\"\n" +
-	"\ridle_until_us\x18\b \x01(\x03R\vidleUntilUs\"\xa3\x02\n" +
+	"\ridle_until_us\x18\b \x01(\x03R\vidleUntilUs\"\xca\x02\n" +
 	"\fGrantSegment\x12/\n" +
 	"\x05block\x18\x01 \x01(\v2\x19.meridian.peer.GrantBlockR\x05block\x12\x1d\n" +
 	"\n" +
@@ -841,7 +850,8 @@ const file_internal_protocol_peerpb_grants_proto_rawDesc = "" +
 	"open_count\x18\x05 \x01(\x04R\topenCount\x12\x1e\n" +
 	"\vlast_end_us\x18\x06 \x01(\x03R\tlastEndUs\x12$\n" +
 	"\x0efirst_event_us\x18\a \x01(\x03R\ffirstEventUs\x12\"\n" +
-	"\rlast_event_us\x18\b \x01(\x03R\vlastEventUs\"\xf1\x02\n" +
+	"\rlast_event_us\x18\b \x01(\x03R\vlastEventUs\x12%\n" +
+	"\x0eparts_checksum\x18\t \x01(\aR\rpartsChecksum\"\xf1\x02\n" +
 	"\rStoredHistory\x128\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1c.meridian.v1.HistorySettingsR\bsettings\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12)\n" +

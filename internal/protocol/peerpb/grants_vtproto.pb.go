@@ -81,6 +81,7 @@ func (m *GrantSegment) CloneVT() *GrantSegment {
 	r.LastEndUs = m.LastEndUs
 	r.FirstEventUs = m.FirstEventUs
 	r.LastEventUs = m.LastEventUs
+	r.PartsChecksum = m.PartsChecksum
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -353,6 +354,9 @@ func (this *GrantSegment) EqualVT(that *GrantSegment) bool {
 		return false
 	}
 	if this.LastEventUs != that.LastEventUs {
+		return false
+	}
+	if this.PartsChecksum != that.PartsChecksum {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -765,6 +769,12 @@ func (m *GrantSegment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PartsChecksum != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.PartsChecksum))
+		i--
+		dAtA[i] = 0x4d
 	}
 	if m.LastEventUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastEventUs))
@@ -1359,6 +1369,9 @@ func (m *GrantSegment) SizeVT() (n int) {
 	}
 	if m.LastEventUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastEventUs))
+	}
+	if m.PartsChecksum != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2054,6 +2067,16 @@ func (m *GrantSegment) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartsChecksum", wireType)
+			}
+			m.PartsChecksum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PartsChecksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3652,6 +3675,16 @@ func (m *GrantSegment) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartsChecksum", wireType)
+			}
+			m.PartsChecksum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PartsChecksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -24,6 +24,7 @@ type Archive struct {
 	builder  segmentBuilder
 	legacy   legacyImport
 	spills   spillFiles
+	salvage  salvageProgress
 	// salvagePosition is in the damaged file with the highest number.
 	salvagePosition importPosition
 	// maxImportCost, isDiskLow and getFreeSize are replaced by tests.

@@ -5,6 +5,7 @@ package grantarchive
 //	'h'                  its StoredHistory
 //	'i', last revision   the GrantSegment of a range. Ranges do not overlap
 //	'p', last, number    one part of that segment's records
+//	'p', last, 2^32-1    the history's ID and a copy of that GrantSegment, for a salvage
 //	's', token, name     a span: the record of a grant that no single segment has whole
 //
 // Invariant: a span has an end if a segment has that end without its start. A grant that is
@@ -44,7 +45,8 @@ type history struct {
 	*store
 	// number is 0 for a history that is not stored.
 	number int64
-	// checksumSeed depends on the history's ID.
+	// checksumSeed depends on encodedID.
+	encodedID    []byte
 	checksumSeed uint32
 }
 
@@ -62,7 +64,8 @@ func encodeKey(kind byte, revision int64, suffix []byte) []byte {
 }
 
 func loadHistory(s *store, id grantlog.HistoryID, number int64) *history {
-	h := &history{&peerpb.StoredHistory{}, s, number, crc32.Checksum(encodeHistoryID(id), checksumTable)}
+	encodedID := encodeHistoryID(id)
+	h := &history{&peerpb.StoredHistory{}, s, number, encodedID, crc32.Checksum(encodedID, checksumTable)}
 	h.recordCorruption(h.UnmarshalVT(h.getValue([]byte{headerKind})))
 	return h
 }

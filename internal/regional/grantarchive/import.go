@@ -5,6 +5,7 @@ package grantarchive
 
 import (
 	"bytes"
+	"hash/crc32"
 
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
@@ -115,16 +116,21 @@ func (m *historyImporter) importSegment(h *history, source importSource, value [
 		return
 	}
 	var records []grantlog.Record
-	var partCount uint32
+	var partCount, checksum uint32
 	source(encodePartKey(segment, 0), func(key, compressed []byte) bool {
 		if partCount == segment.PartCount || !bytes.Equal(key, encodePartKey(segment, partCount)) ||
 			decodePart(segment, compressed, func(record *grantlog.Record) { records = append(records, *record) }) != nil {
 			return false
 		}
-		partCount++
+		partCount, checksum = partCount+1, crc32.Update(checksum, checksumTable, compressed)
 		return true
 	})
 	if m.cost += segment.RawSize; partCount != segment.PartCount { // Guard LEGACY_WHOLE_SEGMENTS.
+		m.hasSkipped = true
+		return
+	}
+	// A transaction that was rolled back can leave the parts of another segment with the same keys in free pages.
+	if segment.PartsChecksum != 0 && checksum != segment.PartsChecksum { // Guard SALVAGE_MATCHES_PARTS.
 		m.hasSkipped = true
 		return
 	}

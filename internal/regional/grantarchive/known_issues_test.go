@@ -12,10 +12,12 @@ import (
 	"github.com/cinderholt/meridian/internal/testutil/knownissuetest"
 )
 
-func TestDamagedRootPageCostsNoRecord(t *testing.T) {
+func TestSalvageOnAFullDiskCostsNoRecord(t *testing.T) {
 	m, _, content := writeSalvageFixture(t)
 	archive := openDamagedArchive(t, m, content, rootPageCount-1)
-	require.NoError(t, finishImport(archive))
+	require.NoError(t, os.Truncate(archive.getDamagedPath(1), 2*minGrownSize))
+	archive.isDiskLow, archive.getFreeSize = func(string) bool { return true }, func(string) uint64 { return minInPlaceFreeSize - 1 }
+	_ = finishImport(archive) // It reports the deletion.
 	count := countMissing(t, m, archive)
 	knownissuetest.ExpectFailure(t, knownissuetest.Check(count == 0, "%d%% of the revisions are missing", 100*count/m.revision), "^100% of")
 }

@@ -27,8 +27,8 @@ type legacyImport struct {
 	// isInPlace is set while the copy continues on an almost full disk, which must keep minFreeSize (legacy_in_place.go).
 	isUpgradeFinished, isInPlace bool
 	minFreeSize                  uint64
-	// isAwaitingLimits is set while the copy pauses only until hasLimits, as after a restart. The file may already have holes.
-	hasLimits, isAwaitingLimits bool
+	// isPausedWithSpace is set while the copy pauses, and new records may use its space. After a restart, the file may already have holes.
+	isPausedWithSpace bool
 }
 
 // legacyImporter performs one transaction of the copy.
@@ -40,7 +40,7 @@ type legacyImporter struct {
 
 // continueImport copies the next part of the file of format 1. On a disk that is almost full, it converts in place or pauses.
 func (a *Archive) continueImport() (result grantlog.Maintenance, err error) {
-	if a.legacy.isInPlace, a.legacy.isAwaitingLimits = false, false; a.legacy.isFinished {
+	if a.legacy.isInPlace, a.legacy.isPausedWithSpace = false, false; a.legacy.isFinished {
 		return result, nil
 	}
 	flags := os.O_RDONLY
@@ -61,7 +61,7 @@ func (a *Archive) continueImport() (result grantlog.Maintenance, err error) {
 	importer := &legacyImporter{historyImporter: a.newImporter(a.legacy.importPosition), boltReader: boltReader{file: file, fileSize: uint64(info.Size())}}
 	if info.Size() > minGrownSize && importer.isDiskLow {
 		if a.legacy.isInPlace = a.canConvertInPlace(file, info.Size()); !a.legacy.isInPlace {
-			a.legacy.isAwaitingLimits = !a.legacy.hasLimits && a.hasConversionSpace() // Guard IN_PLACE_AWAITS_LIMITS.
+			a.legacy.isPausedWithSpace = a.hasConversionSpace() // Guard PAUSE_KEEPS_RECORDS.
 			return result, fmt.Errorf("the disk has less than 2 GiB free, so the conversion of %s is paused", a.legacy.path)
 		}
 		importer.isDiskLow = false // No write deletes meanwhile, so undoTrim applies.

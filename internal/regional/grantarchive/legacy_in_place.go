@@ -20,11 +20,8 @@ type copiedParts struct{ bucket, firstKey, endKey []byte }
 
 // recordLimits accepts nil.
 func (l *legacyImport) recordLimits(limits *grantlog.Limits) {
-	if limits == nil {
-		return
-	}
-	if l.hasLimits, l.isUpgradeFinished = true, l.isUpgradeFinished || limits.IsUpgradeFinished; !l.isUpgradeFinished {
-		l.minFreeSize = 0 // The conversion in place has not started.
+	if limits != nil && limits.IsUpgradeFinished && !l.isUpgradeFinished {
+		l.isUpgradeFinished, l.minFreeSize = true, 0 // New records may have used the space of the pause.
 	}
 }
 
@@ -36,12 +33,14 @@ func (a *Archive) canConvertInPlace(file *os.File, fileSize int64) bool {
 }
 
 // hasConversionSpace measures the free space, because a file system with snapshots keeps the blocks of a hole.
-// The conversion may use a quarter of what was free at its start.
 func (a *Archive) hasConversionSpace() bool {
 	freeSize := a.getFreeSize(a.path)
-	a.legacy.minFreeSize = cmp.Or(a.legacy.minFreeSize, max(freeSize/4*3, minInPlaceFreeSize))
+	a.legacy.minFreeSize = cmp.Or(a.legacy.minFreeSize, computeMinFreeSize(freeSize))
 	return freeSize >= a.legacy.minFreeSize // Guard IN_PLACE_FREE_SPACE.
 }
+
+// computeMinFreeSize lets a copy in place use a quarter of what was free at its start.
+func computeMinFreeSize(freeSize uint64) uint64 { return max(freeSize/4*3, minInPlaceFreeSize) }
 
 // getFirstPartKey returns the key that precedes the parts of the segments from nextKey on.
 func getFirstPartKey(nextKey []byte) []byte {

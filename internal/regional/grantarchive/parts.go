@@ -6,15 +6,21 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"math"
 
 	"github.com/klauspost/compress/s2"
+	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional/grantlog"
 )
 
 // recordsPerPart makes a part fill a few pages, and take about 30 µs to decode.
 const recordsPerPart = 512
+
+// segmentCopyNumber follows the number of every part.
+const segmentCopyNumber = math.MaxUint32
 
 func selectPart(segment *peerpb.GrantSegment, name []byte) uint32 {
 	// A CRC is linear, so the multiplication mixes it before the range is reduced.
@@ -94,11 +100,17 @@ func (b *segmentBuilder) putParts(h *history, segment *peerpb.GrantSegment, reco
 	for number, part := range b.parts[:segment.PartCount] {
 		b.compressed = s2.Encode(b.compressed[:cap(b.compressed)], part)
 		segment.RawSize += uint64(len(part))
+		segment.PartsChecksum = crc32.Update(segment.PartsChecksum, checksumTable, b.compressed)
 		segment.StoredSize += h.putValue(encodePartKey(segment, uint32(number)), b.compressed)
 		if b.parts[number] = part[:0]; cap(part) > grantlog.MaxBlockSize/16 { // A busy lock selects another part in each segment.
 			b.parts[number] = nil
 		}
 	}
+}
+
+// putSegmentCopy makes the parts of segment readable without any other table. A page above the leaves of the entries has segments too.
+func (h *history) putSegmentCopy(segment *peerpb.GrantSegment) {
+	h.putValue(encodePartKey(segment, segmentCopyNumber), append(protowire.AppendBytes(nil, h.encodedID), protocol.Marshal(segment)...))
 }
 
 // readPart calls visit with each record of a part, which it overwrites with the next. The texts stay valid.
@@ -137,6 +149,7 @@ func (h *history) deleteSegment(segment *peerpb.GrantSegment) {
 	for number := range segment.PartCount {
 		h.deleteEntry(h.number, encodePartKey(segment, number))
 	}
+	h.deleteEntry(h.number, encodePartKey(segment, segmentCopyNumber))
 	h.deleteEntry(h.number, encodeKey(segmentKind, segment.Block.Last, nil))
 	h.Size -= segment.StoredSize
 }

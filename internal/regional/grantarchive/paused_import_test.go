@@ -2,10 +2,12 @@ package grantarchive
 
 import (
 	"math/rand/v2"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/regional/grantlog"
 )
 
@@ -48,4 +50,24 @@ func TestImportKeepsADeletionByTheSizeLimit(t *testing.T) {
 	archive.legacy = legacyImport{path: archive.legacy.path}
 	require.NoError(t, finishImport(archive))
 	require.Len(t, m.requireSound(t, archive), 1)
+}
+
+func TestPausedConversionKeepsNewRecordsWhileItHasSpace(t *testing.T) {
+	m, archive, freeSize := newLegacyModel(), newLegacyArchive(t, readLegacyFixture(t, "whole")), uint64(1<<30)
+	require.NoError(t, os.Truncate(archive.legacy.path, minGrownSize+testPageSize))
+	archive.isDiskLow, archive.getFreeSize = func(string) bool { return true }, func(string) uint64 { return freeSize }
+	label := make([]byte, minGrownSize)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(label)
+	writeLargeGrant := func() (trimmedRevision int64) {
+		_, err := archive.Maintain(&grantlog.Limits{FindSettings: func(grantlog.HistoryID) *meridianv1.HistorySettings { return nil }})
+		require.ErrorContains(t, err, "is paused")
+		m.revision++
+		m.grants = []grantlog.Record{{Token: m.revision, Name: []byte("a"), Label: label, HasStart: true}}
+		require.NoError(t, archive.Write([]grantlog.Write{m.buildWrite(m.revision-1, m.revision)}, getTime(0)))
+		require.NoError(t, archive.viewHistory(testHistory, func(h *history) { trimmedRevision = h.TrimmedRevision }))
+		return trimmedRevision
+	}
+	require.Zero(t, writeLargeGrant())
+	freeSize = freeSize/4*3 - 1
+	require.NotZero(t, writeLargeGrant(), "the log keeps three quarters of its space")
 }

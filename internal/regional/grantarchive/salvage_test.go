@@ -104,7 +104,7 @@ func TestLowDiskEndsASalvage(t *testing.T) {
 	m, _, content := writeSalvageFixture(t)
 	archive := openDamagedArchive(t, m, content, len(content)/testPageSize-1)
 	require.NoError(t, os.Truncate(archive.getDamagedPath(1), 2*minGrownSize))
-	archive.isDiskLow = func(string) bool { return true }
+	archive.isDiskLow, archive.getFreeSize = func(string) bool { return true }, func(string) uint64 { return minInPlaceFreeSize - 1 }
 	require.ErrorContains(t, finishImport(archive), "less than 2 GiB free")
 	require.Zero(t, archive.countDamagedFiles())
 }

@@ -21,9 +21,9 @@ const (
 	pageChecksumSize = 8
 	// maxRowsPerQuery bounds the rows that an iteration reads ahead.
 	maxRowsPerQuery = 256
-	// connectionSettings lock the file, and limit the cache to 8 MiB.
+	// connectionSettings lock the file, and limit the cache to 8 MiB. They overwrite freed pages, whose rows a salvage would find.
 	connectionSettings = `PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = TRUNCATE; PRAGMA synchronous = FULL;
-		PRAGMA temp_store = MEMORY; PRAGMA cache_size = -8192`
+		PRAGMA temp_store = MEMORY; PRAGMA cache_size = -8192; PRAGMA secure_delete = ON`
 	// Parts have a table with row IDs, because a search in one without them reads each large value that it passes.
 	schema = `CREATE TABLE histories (number INTEGER PRIMARY KEY, id BLOB NOT NULL UNIQUE);
 		CREATE TABLE entries (history INTEGER, key BLOB, value BLOB NOT NULL, PRIMARY KEY (history, key)) WITHOUT ROWID;
@@ -154,13 +154,8 @@ func (s *store) addHistory(id grantlog.HistoryID) int64 {
 	return s.queryNumber("INSERT INTO histories (id) VALUES (?2) RETURNING number", encodeHistoryID(id))
 }
 
-func (s *store) listHistories() []row {
-	return s.queryHistories("SELECT id, number FROM histories ORDER BY id")
-}
-
-// queryHistories requires that text selects an ID and a number.
-func (s *store) queryHistories(text string) (rows []row) {
-	s.runStatement(text, func(result *sqlite3.Stmt) {
+func (s *store) listHistories() (rows []row) {
+	s.runStatement("SELECT id, number FROM histories ORDER BY id", func(result *sqlite3.Stmt) {
 		if id := result.ColumnBlob(0, nil); len(id) > historyIDPrefixSize {
 			rows = append(rows, row{key: id, number: result.ColumnInt64(1)})
 		} else {

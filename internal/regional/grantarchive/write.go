@@ -26,7 +26,7 @@ func (a *Archive) Write(writes []grantlog.Write, now int64) error {
 	if len(writes) == 0 {
 		return nil
 	}
-	isDiskLow := a.isDiskLow(a.path) && !a.legacy.isInPlace && !a.legacy.isAwaitingLimits
+	isDiskLow := a.isDiskLow(a.path) && !a.legacy.isInPlace && !a.legacy.isPausedWithSpace && !a.salvage.isInPlace
 	insertWrites := func(s *store) {
 		for i := range writes {
 			write := &writes[i]
@@ -109,7 +109,7 @@ func (b *segmentBuilder) insertSegment(h *history, block *peerpb.GrantBlock, rec
 		block.After, block.StartedAtUs, block.GapCause = previous.Block.After, previous.Block.StartedAtUs, previous.Block.GapCause
 		block.RecordedAtUs = max(block.RecordedAtUs, previous.Block.RecordedAtUs)
 	}
-	segment := &peerpb.GrantSegment{Block: block, StoredSize: segmentOverhead, FirstEventUs: math.MaxInt64}
+	segment := &peerpb.GrantSegment{Block: block, StoredSize: 2 * segmentOverhead, FirstEventUs: math.MaxInt64}
 	var lateEnds []*grantlog.Record
 	for i := range records {
 		record := &records[i]
@@ -131,6 +131,7 @@ func (b *segmentBuilder) insertSegment(h *history, block *peerpb.GrantBlock, rec
 		}
 	}
 	b.putParts(h, segment, records)
+	h.putSegmentCopy(segment)
 	h.putSegment(segment)
 	h.Size += segment.StoredSize
 	h.insertLateEnds(lateEnds)

@@ -14,8 +14,14 @@ import (
 	"github.com/cinderholt/meridian/internal/regional/grantlog"
 )
 
-// maxHistoryReadCount bounds the unanswered reads of one history by one identity.
-const maxHistoryReadCount = 256
+const (
+	// maxHistoryReadCount bounds the unanswered reads of one history by one identity.
+	maxHistoryReadCount = 256
+	// namedCursorVersion is the first format version at which no replica issues a cursor without its cluster.
+	namedCursorVersion = 7
+	// unnamedLogID stands in a cursor for a global log without an ID.
+	unnamedLogID = 1
+)
 
 // HistoryRead is a request that awaits Answer or Reject.
 type HistoryRead struct {
@@ -50,21 +56,27 @@ func (t *Table) listHistory(c *call) {
 	}
 	history := grantlog.NewHistoryID(t.Namespace.Name, r.settings)
 	cursor, err := grantlog.DecodeCursor(c.request.List.PageToken, history)
+	logID := cmp.Or(c.view.LogId, unnamedLogID)
+	isUnnamed := c.request.List.PageToken != "" && history.RandomID == 0 && cursor.LogID == 0
 	switch {
 	case err != nil:
 		c.reject(meridianv1.Status_STATUS_INVALID_ARGUMENT, "%v", err)
-	case c.leaseMilliseconds > 0 && cursor.LogID != 0 && cursor.LogID != c.view.LogId: // Guard CURSOR_NAMES_LOG.
+	case c.leaseMilliseconds > 0 && cursor.LogID != 0 && cursor.LogID != logID: // Guard CURSOR_NAMES_LOG.
 		c.reject(meridianv1.Status_STATUS_INVALID_ARGUMENT, "page_token is from another cluster, or from before a restore of this one; start without a cursor")
 	case c.leaseMilliseconds > 0 && cursor.Revision > int64(t.Revision):
 		c.reject(meridianv1.Status_STATUS_INVALID_ARGUMENT,
 			"page_token is from another cluster: its revision (%d) exceeds that of namespace %s (%d)", cursor.Revision, t.Namespace.Name, t.Revision)
+	case c.leaseMilliseconds > 0 && isUnnamed && t.Version() >= namedCursorVersion: // Guard CURSOR_NEEDS_CLUSTER.
+		cursor.LogID = logID
+		c.reject(meridianv1.Status_STATUS_INVALID_ARGUMENT,
+			"page_token is from release 0.7.0, and names no cluster; if this cluster has issued it, continue with the cursor %s", cursor.Encode(history))
 	case r.readCounts[c.identity] >= maxHistoryReadCount:
 		c.reject(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, "this identity has %d reads of the history of namespace %s in progress", maxHistoryReadCount, t.Namespace.Name)
 	case c.leaseMilliseconds > 0 && c.Output != nil:
 		t.shared.grants.leasedIndexes[t.Namespace.Policy] = t.shared.grants.lastIndex
 		cursor.LastRevision = min(cmp.Or(cursor.LastRevision, int64(t.Revision)), int64(t.Revision))
 		if history.RandomID == 0 {
-			cursor.LogID = c.view.LogId
+			cursor.LogID = logID
 		}
 		list := c.request.List.CloneVT()
 		if list.Prefix, list.PageToken = strings.Clone(list.Prefix), ""; list.History != nil {

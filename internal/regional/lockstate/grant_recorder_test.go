@@ -191,7 +191,7 @@ func TestHistoryAcceptsOnlyItsOwnCursors(t *testing.T) {
 		}
 		return f.response
 	}
-	require.Equal(t, statusOK, readFrom(grantlog.Cursor{Revision: 1}.Encode(own)).Status)
+	require.Equal(t, statusOK, readFrom(grantlog.Cursor{Revision: 1, LogID: unnamedLogID}.Encode(own)).Status)
 	for expectedMessage, token := range map[string]string{
 		`of namespace "quotes"`: grantlog.Cursor{Revision: 1}.Encode(grantlog.HistoryID{Namespace: "quotes", StartIndex: own.StartIndex}),
 		"deleted or disabled":   grantlog.Cursor{Revision: 1}.Encode(grantlog.HistoryID{Namespace: own.Namespace, StartIndex: own.StartIndex - 1}),
