@@ -51,6 +51,7 @@ type leadership struct {
 	reads         readQueue
 	renewals      renewalState
 	voterAges     voterAges
+	crashedSets   crashedSetSender
 	links         map[string]*gatewayLink
 	demand        flowcontrol.DemandTracker
 	// lapsedPolicies is what the gateways were last told.
@@ -125,6 +126,7 @@ func (r *Replica) tickLeadership(now clock.Instant) {
 
 	r.tickCopies(now)
 	r.sendTableReports(now)
+	r.sendCrashedSets(now)
 	r.registerLog(now)
 	r.reportGlobalVersion(now)
 	r.reportRecovery()

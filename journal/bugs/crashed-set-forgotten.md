@@ -14,3 +14,4 @@
 - **Limits.** An inherited set shows counts but no names. A list of crashed sets has at most 150 KiB (`TestEveryCrashedSetIsCountedAfterALeaderChange`, an expected failure), and a list of leading sessions 256 entries. A sum of the others could not be lowered when they recover, and complete lists would need paging. A takeover inherits only what the owner announced before it was cut off.
 - **Tests.** `TestCrashedElectionSetOutlastsItsGroupsLeader`, `TestCrashedElectionSetIsReportedAfterAMoveAndATakeover` and `TestFailedSetIsInheritedUntilItExpiresOrGetsAMember`.
 - **Later.** [A record in the table](../lock-table-rebuild.md#election-sets) replaced these lists. A takeover now forgets a crashed set, as it forgets locks.
+- **Takeovers again.** The leader sends its crashed records to the other groups every 5 s, and an empty list for a minute after the last. A table from a takeover records those of its source in its first 10 s. The list has 256 entries, as `status` does, and lives in memory, so a replica that restarts after the owner's loss has none. Tests: the scenarios `crashed-set-after-takeover` and `recovered-set-after-takeover`, and `TestCrashedElectionSetIsReportedAfterAMoveAndATakeover`, whose last assertion is that of 0.6.0 again.

@@ -12,7 +12,7 @@ import (
 	"github.com/cinderholt/meridian/internal/devcluster"
 )
 
-func TestCrashedElectionSetIsReportedAfterAMoveUntilATakeover(t *testing.T) {
+func TestCrashedElectionSetIsReportedAfterAMoveAndATakeover(t *testing.T) {
 	// Within reportDelay, the previous owner drops the set and the next one must report it.
 	const reportDelay = 5 * time.Second
 	c := startCluster(t, devcluster.Options{Regions: threeRegions})
@@ -38,5 +38,5 @@ func TestCrashedElectionSetIsReportedAfterAMoveUntilATakeover(t *testing.T) {
 	require.NoError(t, c.Kill(euCentral))
 	c.acquireLock(usEast, "us-east/after-takeover")
 	time.Sleep(reportDelay)
-	require.NotContains(t, cli.listWarningCodes(), "elections_leaderless", "the set's record is lost with its table")
+	require.Contains(t, cli.listWarningCodes(), "elections_leaderless")
 }

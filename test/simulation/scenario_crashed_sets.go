@@ -8,7 +8,8 @@ import (
 )
 
 func init() {
-	Directed = append(Directed, Scenario{"crash-of-new-election-set", func(s *simulation) { s.runCrashOfElectionSet(0) }})
+	Directed = append(Directed, Scenario{"crash-of-new-election-set", func(s *simulation) { s.runCrashOfElectionSet(0) }},
+		Scenario{"crashed-set-after-takeover", runCrashedSetAfterTakeover}, Scenario{"recovered-set-after-takeover", runRecoveredSetAfterTakeover})
 }
 
 // runCrashOfElectionSet kills the only member of a set, and the group's leader, once that member has led for termDuration.
@@ -30,4 +31,33 @@ func (s *simulation) runCrashOfElectionSet(termDuration time.Duration) {
 	if s.finishScript(); !isReported {
 		s.failCheck(checkLiveness, "status has no warning elections_leaderless after a term of %s", termDuration)
 	}
+}
+
+// runCrashedSetAfterTakeover kills the only member of an election set. A takeover follows.
+//
+// Expected: status warns that the election has no leader, before and after the takeover.
+func runCrashedSetAfterTakeover(s *simulation) {
+	s.crashElectionSet()
+	isLeaderless := func(w clusterstatus.Warning) bool { return w.Code == "elections_leaderless" }
+	s.expectCondition(slices.ContainsFunc(s.buildStatusReport().Warnings, isLeaderless), "status warns before the takeover")
+	s.takeOverAndHeal()
+	s.runFor(s.getRecoveryTime())
+	report := s.buildStatusReport()
+	s.expectCondition(slices.ContainsFunc(report.Warnings, isLeaderless), "status warns after the takeover")
+	s.finishScript()
+}
+
+// runRecoveredSetAfterTakeover starts a member of a crashed set again, and stops it cleanly. A takeover follows.
+//
+// Expected: status does not list the set.
+func runRecoveredSetAfterTakeover(s *simulation) {
+	election := s.crashElectionSet()
+	f := &electionFleet{simulation: s, stoppedAt: map[string]time.Duration{}, region: "a", elections: []string{election}}
+	member := f.addMember("")
+	s.waitForCondition("the member leads", func() bool { return len(member.grants) > 0 })
+	member.leaveSet()
+	s.waitForCondition("the set is no longer listed", func() bool { return len(s.buildStatusReport().ElectionSets) == 0 })
+	s.takeOverAndHeal()
+	s.expectCondition(len(s.buildStatusReport().ElectionSets) == 0, "status lists no set after the takeover")
+	s.finishScript()
 }

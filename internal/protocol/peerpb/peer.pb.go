@@ -330,6 +330,7 @@ type Envelope struct {
 	//	*Envelope_HistoryRemovalQuery
 	//	*Envelope_HistoryRemovalReply
 	//	*Envelope_GrantOffer
+	//	*Envelope_CrashedSetList
 	//	*Envelope_RevocationList
 	//	*Envelope_DriftQuery
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
@@ -831,6 +832,15 @@ func (x *Envelope) GetGrantOffer() *GrantOffer {
 	return nil
 }
 
+func (x *Envelope) GetCrashedSetList() *CrashedSetList {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_CrashedSetList); ok {
+			return x.CrashedSetList
+		}
+	}
+	return nil
+}
+
 func (x *Envelope) GetRevocationList() *RevocationList {
 	if x != nil {
 		if x, ok := x.Body.(*Envelope_RevocationList); ok {
@@ -1027,6 +1037,10 @@ type Envelope_GrantOffer struct {
 	GrantOffer *GrantOffer `protobuf:"bytes,265,opt,name=grant_offer,json=grantOffer,proto3,oneof"`
 }
 
+type Envelope_CrashedSetList struct {
+	CrashedSetList *CrashedSetList `protobuf:"bytes,241,opt,name=crashed_set_list,json=crashedSetList,proto3,oneof"`
+}
+
 type Envelope_RevocationList struct {
 	// For the node itself, so to_role is not set.
 	RevocationList *RevocationList `protobuf:"bytes,92,opt,name=revocation_list,json=revocationList,proto3,oneof"`
@@ -1121,6 +1135,8 @@ func (*Envelope_HistoryRemovalQuery) isEnvelope_Body() {}
 func (*Envelope_HistoryRemovalReply) isEnvelope_Body() {}
 
 func (*Envelope_GrantOffer) isEnvelope_Body() {}
+
+func (*Envelope_CrashedSetList) isEnvelope_Body() {}
 
 func (*Envelope_RevocationList) isEnvelope_Body() {}
 
@@ -3326,7 +3342,7 @@ var File_internal_protocol_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a%internal/protocol/peerpb/grants.proto\x1a'internal/protocol/peerpb/promises.proto\x1a*internal/protocol/peerpb/replication.proto\x1a(internal/protocol/peerpb/secondary.proto\x1a+internal/protocol/peerpb/session_ages.proto\x1a'internal/protocol/peerpb/steering.proto\"\x9b\x1b\n" +
+	"#internal/protocol/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a+internal/protocol/peerpb/crashed_sets.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a%internal/protocol/peerpb/grants.proto\x1a'internal/protocol/peerpb/promises.proto\x1a*internal/protocol/peerpb/replication.proto\x1a(internal/protocol/peerpb/secondary.proto\x1a+internal/protocol/peerpb/session_ages.proto\x1a'internal/protocol/peerpb/steering.proto\"\xe7\x1b\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12.\n" +
@@ -3396,7 +3412,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x15history_removal_query\x18\x87\x02 \x01(\v2\".meridian.peer.HistoryRemovalQueryH\x00R\x13historyRemovalQuery\x12Y\n" +
 	"\x15history_removal_reply\x18\x88\x02 \x01(\v2\".meridian.peer.HistoryRemovalReplyH\x00R\x13historyRemovalReply\x12=\n" +
 	"\vgrant_offer\x18\x89\x02 \x01(\v2\x19.meridian.peer.GrantOfferH\x00R\n" +
-	"grantOffer\x12H\n" +
+	"grantOffer\x12J\n" +
+	"\x10crashed_set_list\x18\xf1\x01 \x01(\v2\x1d.meridian.peer.CrashedSetListH\x00R\x0ecrashedSetList\x12H\n" +
 	"\x0frevocation_list\x18\\ \x01(\v2\x1d.meridian.peer.RevocationListH\x00R\x0erevocationList\x12<\n" +
 	"\vdrift_query\x18] \x01(\v2\x19.meridian.peer.DriftQueryH\x00R\n" +
 	"driftQueryB\x06\n" +
@@ -3692,15 +3709,16 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*HistoryRemovalQuery)(nil),   // 53: meridian.peer.HistoryRemovalQuery
 	(*HistoryRemovalReply)(nil),   // 54: meridian.peer.HistoryRemovalReply
 	(*GrantOffer)(nil),            // 55: meridian.peer.GrantOffer
-	(*v1.LockState)(nil),          // 56: meridian.v1.LockState
-	(*DirectoryPosition)(nil),     // 57: meridian.peer.DirectoryPosition
-	(*Challenge)(nil),             // 58: meridian.peer.Challenge
-	(v1.Policy)(0),                // 59: meridian.v1.Policy
-	(*v1.GroupMembers)(nil),       // 60: meridian.v1.GroupMembers
-	(*RecoveryBarrier)(nil),       // 61: meridian.peer.RecoveryBarrier
-	(v1.AbortCause)(0),            // 62: meridian.v1.AbortCause
-	(*v1.AdminRequest)(nil),       // 63: meridian.v1.AdminRequest
-	(*v1.Response)(nil),           // 64: meridian.v1.Response
+	(*CrashedSetList)(nil),        // 56: meridian.peer.CrashedSetList
+	(*v1.LockState)(nil),          // 57: meridian.v1.LockState
+	(*DirectoryPosition)(nil),     // 58: meridian.peer.DirectoryPosition
+	(*Challenge)(nil),             // 59: meridian.peer.Challenge
+	(v1.Policy)(0),                // 60: meridian.v1.Policy
+	(*v1.GroupMembers)(nil),       // 61: meridian.v1.GroupMembers
+	(*RecoveryBarrier)(nil),       // 62: meridian.peer.RecoveryBarrier
+	(v1.AbortCause)(0),            // 63: meridian.v1.AbortCause
+	(*v1.AdminRequest)(nil),       // 64: meridian.v1.AdminRequest
+	(*v1.Response)(nil),           // 65: meridian.v1.Response
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	30, // 0: meridian.peer.Envelope.from_role:type_name -> meridian.v1.Role
@@ -3749,42 +3767,43 @@ var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	53, // 43: meridian.peer.Envelope.history_removal_query:type_name -> meridian.peer.HistoryRemovalQuery
 	54, // 44: meridian.peer.Envelope.history_removal_reply:type_name -> meridian.peer.HistoryRemovalReply
 	55, // 45: meridian.peer.Envelope.grant_offer:type_name -> meridian.peer.GrantOffer
-	6,  // 46: meridian.peer.Envelope.revocation_list:type_name -> meridian.peer.RevocationList
-	5,  // 47: meridian.peer.Envelope.drift_query:type_name -> meridian.peer.DriftQuery
-	1,  // 48: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
-	2,  // 49: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
-	12, // 50: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
-	11, // 51: meridian.peer.BatchReply.costs:type_name -> meridian.peer.BatchCost
-	46, // 52: meridian.peer.BatchReply.committed:type_name -> meridian.peer.LogProgress
-	9,  // 53: meridian.peer.EarlyReply.reply:type_name -> meridian.peer.BatchReply
-	46, // 54: meridian.peer.EarlyReply.entry:type_name -> meridian.peer.LogProgress
-	56, // 55: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
-	56, // 56: meridian.peer.LockChange.earlier_states:type_name -> meridian.v1.LockState
-	57, // 57: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
-	58, // 58: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
-	18, // 59: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
-	18, // 60: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
-	18, // 61: meridian.peer.LeaseReply.restricted_leases:type_name -> meridian.peer.LeaseGrant
-	18, // 62: meridian.peer.LeaseReply.extended_leases:type_name -> meridian.peer.LeaseGrant
-	59, // 63: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
-	21, // 64: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
-	60, // 65: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
-	20, // 66: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
-	61, // 67: meridian.peer.AcceptorReport.recovery_barrier:type_name -> meridian.peer.RecoveryBarrier
-	18, // 68: meridian.peer.AcceptorReport.renewed_leases:type_name -> meridian.peer.LeaseGrant
-	59, // 69: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
-	23, // 70: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
-	3,  // 71: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
-	62, // 72: meridian.peer.NamespaceReport.stall_cause:type_name -> meridian.v1.AbortCause
-	63, // 73: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
-	57, // 74: meridian.peer.AdminCall.known_directory:type_name -> meridian.peer.DirectoryPosition
-	64, // 75: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
-	49, // 76: meridian.peer.AdminReply.directory_delta:type_name -> meridian.peer.DirectoryDelta
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	56, // 46: meridian.peer.Envelope.crashed_set_list:type_name -> meridian.peer.CrashedSetList
+	6,  // 47: meridian.peer.Envelope.revocation_list:type_name -> meridian.peer.RevocationList
+	5,  // 48: meridian.peer.Envelope.drift_query:type_name -> meridian.peer.DriftQuery
+	1,  // 49: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
+	2,  // 50: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
+	12, // 51: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
+	11, // 52: meridian.peer.BatchReply.costs:type_name -> meridian.peer.BatchCost
+	46, // 53: meridian.peer.BatchReply.committed:type_name -> meridian.peer.LogProgress
+	9,  // 54: meridian.peer.EarlyReply.reply:type_name -> meridian.peer.BatchReply
+	46, // 55: meridian.peer.EarlyReply.entry:type_name -> meridian.peer.LogProgress
+	57, // 56: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
+	57, // 57: meridian.peer.LockChange.earlier_states:type_name -> meridian.v1.LockState
+	58, // 58: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
+	59, // 59: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
+	18, // 60: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
+	18, // 61: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
+	18, // 62: meridian.peer.LeaseReply.restricted_leases:type_name -> meridian.peer.LeaseGrant
+	18, // 63: meridian.peer.LeaseReply.extended_leases:type_name -> meridian.peer.LeaseGrant
+	60, // 64: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
+	21, // 65: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
+	61, // 66: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
+	20, // 67: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
+	62, // 68: meridian.peer.AcceptorReport.recovery_barrier:type_name -> meridian.peer.RecoveryBarrier
+	18, // 69: meridian.peer.AcceptorReport.renewed_leases:type_name -> meridian.peer.LeaseGrant
+	60, // 70: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
+	23, // 71: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
+	3,  // 72: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
+	63, // 73: meridian.peer.NamespaceReport.stall_cause:type_name -> meridian.v1.AbortCause
+	64, // 74: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
+	58, // 75: meridian.peer.AdminCall.known_directory:type_name -> meridian.peer.DirectoryPosition
+	65, // 76: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
+	49, // 77: meridian.peer.AdminReply.directory_delta:type_name -> meridian.peer.DirectoryDelta
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
@@ -3792,6 +3811,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 	if File_internal_protocol_peerpb_peer_proto != nil {
 		return
 	}
+	file_internal_protocol_peerpb_crashed_sets_proto_init()
 	file_internal_protocol_peerpb_global_recovery_proto_init()
 	file_internal_protocol_peerpb_grants_proto_init()
 	file_internal_protocol_peerpb_promises_proto_init()
@@ -3843,6 +3863,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 		(*Envelope_HistoryRemovalQuery)(nil),
 		(*Envelope_HistoryRemovalReply)(nil),
 		(*Envelope_GrantOffer)(nil),
+		(*Envelope_CrashedSetList)(nil),
 		(*Envelope_RevocationList)(nil),
 		(*Envelope_DriftQuery)(nil),
 	}

@@ -451,6 +451,15 @@ func (m *Envelope_GrantOffer) CloneVT() isEnvelope_Body {
 	return r
 }
 
+func (m *Envelope_CrashedSetList) CloneVT() isEnvelope_Body {
+	if m == nil {
+		return (*Envelope_CrashedSetList)(nil)
+	}
+	r := new(Envelope_CrashedSetList)
+	r.CrashedSetList = m.CrashedSetList.CloneVT()
+	return r
+}
+
 func (m *Envelope_RevocationList) CloneVT() isEnvelope_Body {
 	if m == nil {
 		return (*Envelope_RevocationList)(nil)
@@ -2147,6 +2156,31 @@ func (this *Envelope_RenewalSuspension) EqualVT(thatIface isEnvelope_Body) bool 
 		}
 		if q == nil {
 			q = &RenewalSuspension{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Envelope_CrashedSetList) EqualVT(thatIface isEnvelope_Body) bool {
+	that, ok := thatIface.(*Envelope_CrashedSetList)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.CrashedSetList, that.CrashedSetList; p != q {
+		if p == nil {
+			p = &CrashedSetList{}
+		}
+		if q == nil {
+			q = &CrashedSetList{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -4492,6 +4526,33 @@ func (m *Envelope_RenewalSuspension) MarshalToSizedBufferVT(dAtA []byte) (int, e
 		dAtA[i] = 0xd
 		i--
 		dAtA[i] = 0xf2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Envelope_CrashedSetList) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Envelope_CrashedSetList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.CrashedSetList != nil {
+		size, err := m.CrashedSetList.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x8a
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x8a
 	}
 	return len(dAtA) - i, nil
 }
@@ -7378,6 +7439,20 @@ func (m *Envelope_RenewalSuspension) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Envelope_CrashedSetList) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.CrashedSetList != nil {
+		l = m.CrashedSetList.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *Envelope_DirectoryDelta) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -10105,6 +10180,47 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Envelope_RenewalSuspension{RenewalSuspension: v}
+			}
+			iNdEx = postIndex
+		case 241:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CrashedSetList", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Envelope_CrashedSetList); ok {
+				if err := oneof.CrashedSetList.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &CrashedSetList{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Envelope_CrashedSetList{CrashedSetList: v}
 			}
 			iNdEx = postIndex
 		case 250:
@@ -16982,6 +17098,47 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Envelope_RenewalSuspension{RenewalSuspension: v}
+			}
+			iNdEx = postIndex
+		case 241:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CrashedSetList", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Envelope_CrashedSetList); ok {
+				if err := oneof.CrashedSetList.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &CrashedSetList{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Envelope_CrashedSetList{CrashedSetList: v}
 			}
 			iNdEx = postIndex
 		case 250:

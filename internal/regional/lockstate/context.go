@@ -71,6 +71,8 @@ type Context struct {
 	event meridianv1.Response
 	// BudgetShift halves the budgets of ListTimeoutCommands that many times, up to MaxBudgetShift.
 	BudgetShift int
+	// receivedSetLists is indexed by the sending group. It outlasts a restored state.
+	receivedSetLists map[string]receivedSetList
 }
 
 func (c *Context) logWarning(message string, attributes ...any) {

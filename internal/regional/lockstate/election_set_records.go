@@ -1,7 +1,7 @@
 package lockstate
 
 // A table records the name and size of each election set before its first term. So the group's next leader, or the
-// destination of a move, reports a set whose members have all crashed. A takeover forgets the records with the locks.
+// destination of a move, reports a set whose members have all crashed.
 
 import (
 	"cmp"
@@ -12,6 +12,7 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/platform/workcount"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional/electionset"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 	"github.com/cinderholt/meridian/internal/regional/lockstore"
@@ -63,6 +64,9 @@ type setChecks struct {
 	recordCursor recordCursor
 	// nextRecordCheck is when the next visit of all records may start.
 	nextRecordCheck clock.Instant
+	// crashedSets is from the visit that ended at listedAt, and nextCrashedSets from the one in progress.
+	crashedSets, nextCrashedSets []*peerpb.CrashedSet
+	listedAt                     clock.Instant
 }
 
 // listSetChanges continues both comparisons by one slice.
@@ -85,10 +89,15 @@ func (s *State) listSetChanges(now clock.Instant) map[*Table][]*statepb.Election
 		checks.nextRecordCheck = now.Add(setCheckInterval)
 		mayHaveLeaders := map[*Table]bool{}
 		s.visitSetRecords(&checks.recordCursor, func(table *Table, name string, record lockstore.ElectionSet) {
+			checks.collectCrashedSet(table, name, record, now)
 			if change := table.checkAbsentSet(&s.electionSets, name, record, mayHaveLeaders); change != nil {
 				changes[table] = append(changes[table], change)
 			}
 		})
+		if checks.recordCursor == (recordCursor{}) {
+			s.finishCrashedSetList(now)
+			s.inheritCrashedSets(changes, now)
+		}
 	}
 	return changes
 }
