@@ -91,6 +91,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [One ended session made a call's other renewals wait for the disks](ended-session-blocked-other-renewals.md)
 - [A closed or expired session took its lock again](ended-sessions-revive.md)
 - [Copies on machines with the original's hardware ID give two holders](equal-hardware-ids.md)
+- [A history omitted a holder whose start was estimated](estimated-start-left-its-gap.md)
 - [A session that was reported as expired was alive again](expired-session-revives.md)
 - [A wave of expiries let a dead waiter get locks](expiry-wave-granted-to-a-dead-waiter.md)
 - [A failed acquisition left its minimum hold](failed-acquisition-left-its-hold.md)
@@ -179,6 +180,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A pipelined flood gets its rejections late](late-rejections-of-pipelined-floods.md)
 - [A replacement that had yielded did not lead again](late-stop-of-a-restored-replica.md)
 - [Watches named former leaders as current](late-watches-not-stale.md)
+- [Later waiters pass one that must outlast an unknown hold](later-waiters-pass-a-deferred-one.md)
 - [A global election restarted the wait after an attestation](leader-change-after-an-attestation.md)
 - [A leader had no limit on watches](leader-had-no-limit-on-watches.md)
 - [A leader with a bad link never handed over](leader-with-a-bad-link-stayed.md)
@@ -430,6 +432,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Deleting a node's table acted as an unchecked attestation](table-deletion-as-attestation.md)
 - [Documented steps caused a takeover, or left moved sessions unexpiring](takeover-before-the-first-renewal.md)
 - [After a takeover, the history omitted a long grant without a gap](takeover-hid-a-long-grant.md)
+- [A takeover restarted prefix watches](takeover-restarted-prefix-watches.md)
 - [A takeover revived a session that was reported as expired](takeover-revived-an-expired-session.md)
 - [A takeover's displayed time was up to 4 s early](takeover-time-was-early.md)
 - [`--timeout` exited with 69 while connecting](timeout-while-connecting.md)

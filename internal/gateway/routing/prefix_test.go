@@ -210,3 +210,28 @@ func TestPrefixWatchStartsOnALinkSlowerThanThePollTimeout(t *testing.T) {
 		require.Len(t, client.takePrefixUpdate().Locks, 2)
 	}
 }
+
+func TestFollowerGetsOnlyTheDifferenceAfterALongOutage(t *testing.T) {
+	f := newUpgradedFixture(t)
+	client := f.connect()
+	client.pollPrefix("")
+	f.respondToBatches(f.takeNextPrefixRead(), newFirstState("first", "a", "b"))
+	cursor := client.takePrefixUpdate().Cursor
+	client.pollPrefix(cursor)
+	f.publishOwners(map[string]string{"east": ""})
+	f.advanceClock(actor.TickInterval)
+	require.True(t, client.requireResponse(meridianv1.Status_STATUS_UNAVAILABLE, "").AnnouncesAvailability)
+	f.advanceClock(2 * protocol.WatchSubscriptionTTL)
+
+	f.publishOwners(map[string]string{"east": "east"})
+	f.advanceClock(actor.TickInterval)
+	client.requireAvailabilityEvent("east")
+	f.router.clusterVersion.Store(2) // The fixture's directory has no version.
+	client.pollPrefix(cursor)
+	f.advanceClock(actor.TickInterval)
+	f.respondToBatches(f.takeBatches(), newFirstState("second", "a"))
+	update := client.takePrefixUpdate()
+	require.True(t, update.Complete && !update.Restart)
+	require.Len(t, update.Locks, 1)
+	require.True(t, update.Locks[0].Name == "b" && !update.Locks[0].Held)
+}

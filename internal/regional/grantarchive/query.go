@@ -51,6 +51,14 @@ type gap struct {
 	cause              meridianv1.GapCause
 }
 
+// limitEstimate takes a grant that started in g. Its estimate is late by any time for which the group had no leader,
+// so a query for the time after g would list neither the grant nor g.
+func (g *gap) limitEstimate(record *grantlog.Record) {
+	if !record.HasStart {
+		record.GrantedAt = min(max(record.GrantedAt, g.startedAt), g.endedAt)
+	}
+}
+
 // event is a record at its position in a listing.
 type event struct {
 	revision int64
@@ -159,7 +167,7 @@ func (r *pageReader) listGap(missing *gap) bool {
 		if !r.cursor.Precedes(span.Token, span.Name) {
 			continue
 		}
-		if r.matchesName(span) && !r.listGrant(span) {
+		if missing.limitEstimate(span); r.matchesName(span) && !r.listGrant(span) {
 			return false
 		}
 		r.cursor.Revision, r.cursor.Name = span.Token, string(span.Name)
@@ -270,6 +278,10 @@ func (r *pageReader) restoreStart(end *grantlog.Record) {
 		if span := r.findSpan(end); span.Token != 0 {
 			end.GrantedAt, end.HasStart = span.GrantedAt, span.HasStart
 		}
+		r.iterateRanges(end.Token, func(missing *gap) bool {
+			missing.limitEstimate(end)
+			return false
+		}, func(*peerpb.GrantSegment) bool { return false })
 		return
 	}
 	id := partID{segment.Block.Last, selectPart(segment, end.Name)}
