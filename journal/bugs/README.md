@@ -29,6 +29,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A `fast` move that could not start its copy ended the secondary](blocked-fast-move-ended-the-secondary.md)
 - [Log readers that stall or exit](blocked-service-logs.md)
 - [A bounded scan could postpone expiries indefinitely](bounded-scan-postponed-expiries.md)
+- [Busy `fast` tables started all their whole copies in one step](busy-tables-started-all-whole-copies-at-once.md)
 - [Calls to a frozen namespace never returned](calls-to-a-frozen-namespace.md)
 - [Calls hung while a restored group lacked their table](calls-to-a-missing-table.md)
 - [A cancellation that omitted locks left them held](cancel-with-one-name.md)
@@ -310,6 +311,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Rejected, canceled and failed calls acted later](rejected-calls-act-later.md)
 - [Rejected revocations, resignations and tries took effect](rejected-election-calls-take-effect.md)
 - [A rejected list change ended terms](rejected-list-change.md)
+- [A gateway's rejected repetition of an acquire renewed a holder](rejected-repetition-renewed-a-holder.md)
 - [A rejected `upgrade finish` took effect](rejected-upgrade-finish-took-effect.md)
 - [Rejected waiters exhausted a gateway's memory](rejected-waiters-exhausted-a-gateway.md)
 - [A new group needed an attestation after a power failure during a rejoin](rejoin-of-an-unrecorded-group.md)

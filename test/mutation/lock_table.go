@@ -28,6 +28,7 @@ func init() {
 		{"retry-outlasts-every-hold", "regional/locktable/holds.go", "t.Holds.GetCount() == 0", "true"},
 		{"turn-is-kept-once", "regional/locktable/missed_turns.go", " || key.AcquireID <= owner.PromotedAcquireID", ""},
 		{"overlapping-turns-are-kept-once", "regional/locktable/missed_turns.go", "key.AcquireID <= owner", "key.AcquireID == owner"},
+		{"rejected-repetition-renews-no-holder", "regional/lockstate/current_rules.go", " && c.version < rejectedRepetitionVersion", ""},
 		{"waiting-call-renews-no-holder", "regional/lockstate/current_rules.go", "return !isFromGateway ||", "return isFromGateway || !isFromGateway ||"},
 		{"poll-renews-no-holder", "regional/lockstate/renewals.go", "case request.UnlessHolding &&", "case false &&"},
 		{"follower-records-no-poll", "regional/lockstate/renewals.go", "if renewal.unlessHolding &&", "if false &&"},

@@ -19,9 +19,6 @@ const (
 	maxQueuedChangeSize = 64 << 20
 	// More records than maxChunkRecordCount count as too large, so that a new leader does not encode a long backlog in vain.
 	maxChunkRecordCount = maxChangeChunkSize / 16
-	// maxWholeCopyStartCount bounds the whole copies that a tick starts, unless an output waits for them.
-	// One view may assign thousands of secondaries, and a new leader restarts all of their copies.
-	maxWholeCopyStartCount = 64
 	// maxCopyReportCount bounds each list of reports for the global leader, which are repeated until they have had their effect.
 	maxCopyReportCount = 4096
 	// copyWindowSize bounds the unacknowledged bytes of a stream.
@@ -103,11 +100,11 @@ func (s *State) AdvanceCopies(context *Context, host CopyHost) (encodedSize int)
 	s.context = context
 	for index := 0; index < len(s.copying.due); index++ { //nolint:intrange // A visit may append to the slice.
 		table := s.copying.due[index]
+		s.releaseOutputs(table) // The outputs that a new secondary ID has released do not wait for its copy.
 		if tracker := table.tracker; tracker != nil && !table.isDropped {
 			encodedSize += tracker.encodeChanges()
 			tracker.sendChunks(host)
 		}
-		s.releaseOutputs(table)
 		table.isCopyDue = false
 	}
 	clear(s.copying.due)
@@ -162,8 +159,7 @@ func (k *changeTracker) encodeChanges() (size int) {
 		}
 	}
 	// An earlier whole copy completes first, so that responses are released under any load.
-	if tables := &table.shared.copying; stream.whole == nil && (tables.wholeCopyStartCount < maxWholeCopyStartCount || len(table.delayed) > 0) {
-		tables.wholeCopyStartCount++
+	if stream.whole == nil && table.admitWholeCopy() {
 		stream.whole = &wholeCopy{index: k.changedIndex, startedAt: now, encoder: table.NewCopyEncoder()}
 		stream.changes, stream.encodedIndex, stream.needsWholeCopy = chunkQueue{}, k.changedIndex, false
 	}

@@ -11,6 +11,14 @@ const (
 	maxScanTickCount     = 8
 )
 
+const (
+	// maxWholeCopyStartCount bounds the whole copies that a tick starts. One view may assign thousands of secondaries,
+	// and a new leader restarts all of their copies.
+	maxWholeCopyStartCount = 64
+	// maxAwaitedCopyStartCount is that bound for copies that an output waits for. It starts those of all namespaces in about half of maxDelay.
+	maxAwaitedCopyStartCount = 512
+)
+
 // copyingTables lists a group's tables for AdvanceCopies.
 type copyingTables struct {
 	// waiting includes the tables with delayed outputs, or with changes that no logged acknowledgement covers.
@@ -32,6 +40,19 @@ func (t *Table) markCopying() {
 	if !t.isCopyDue {
 		t.isCopyDue, tables.due = true, append(tables.due, t)
 	}
+}
+
+// admitWholeCopy counts a whole copy that may start in this tick. ScanCopies returns to a table that must wait.
+func (t *Table) admitWholeCopy() bool {
+	tables, maxCount := &t.shared.copying, maxWholeCopyStartCount
+	if len(t.delayed) > 0 {
+		maxCount = maxAwaitedCopyStartCount
+	}
+	if tables.wholeCopyStartCount >= maxCount {
+		return false
+	}
+	tables.wholeCopyStartCount++
+	return true
 }
 
 // HasCopyWork reports whether the leader has a reason to call AdvanceCopies.

@@ -122,3 +122,26 @@ func TestFormat6IgnoresFurtherChunks(t *testing.T) {
 		require.EqualValues(t, 5, f.replies[0].SentAt)
 	}
 }
+
+func TestWholeCopiesOfBusyTablesStartAtABoundedRate(t *testing.T) {
+	f := newCopyFixture(t)
+	f.assignManySecondaries()
+	for index := range copiedNamespaceCount {
+		f.acquireInNamespace(index)
+	}
+	require.Equal(t, maxAwaitedCopyStartCount, f.finishWholeCopies())
+	require.Len(t, f.outputs, copiedNamespaceCount)
+}
+
+func TestOutputsThatAReplacementReleasesHastenNoWholeCopy(t *testing.T) {
+	f := newCopyFixture(t)
+	f.assignManySecondaries()
+	f.finishWholeCopies()
+	for index := range copiedNamespaceCount {
+		f.acquireInNamespace(index)
+	}
+	f.namespace.Secondary.Id++
+	f.assignManySecondaries()
+	require.Equal(t, maxWholeCopyStartCount, f.finishWholeCopies())
+	require.Len(t, f.outputs, copiedNamespaceCount)
+}

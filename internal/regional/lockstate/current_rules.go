@@ -11,6 +11,10 @@ import (
 	"github.com/cinderholt/meridian/internal/regional/locktable"
 )
 
+// rejectedRepetitionVersion is the first format version in which a gateway's rejected repetition of an ACQUIRE renews no holder.
+// An earlier leader relies on its followers to record that renewal.
+const rejectedRepetitionVersion = 7
+
 // currentRules turns requests into the commands of package locktable, and its results and events into responses.
 type currentRules struct {
 	table   *Table
@@ -135,13 +139,13 @@ func (r *currentRules) acquire(c *call, index lockstore.SessionSlot) (isRenewal 
 	if c.response.Token, c.response.Slot = int64(granted.Token), uint32(granted.Slot); failure != nil {
 		c.setRejection(failure)
 	}
-	if granted.Token != 0 || failure != nil {
+	if granted.Token != 0 || failure != nil && c.version < rejectedRepetitionVersion {
 		return true
 	}
-	c.response.Status = meridianv1.Status_STATUS_QUEUED
-	r.recordAnswer(
-		lockstore.WaiterKey{Session: index, Lock: r.records.FindLock(request.Name), AcquireID: c.getAcquireID()},
-	)
+	if failure == nil {
+		c.response.Status = meridianv1.Status_STATUS_QUEUED
+		r.recordAnswer(lockstore.WaiterKey{Session: index, Lock: r.records.FindLock(request.Name), AcquireID: c.getAcquireID()})
+	}
 	// A gateway repeats the ACQUIRE of an open call by itself, which does not show that the caller is alive.
 	isFromGateway := request.SingleUse && request.ExistingOnly
 	return !isFromGateway || r.records.Sessions.Get(index).LockCount == 0

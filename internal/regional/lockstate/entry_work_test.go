@@ -11,9 +11,9 @@ import (
 	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
-func TestReturningWriterChangesFewWaiters(t *testing.T) {
+// suspendWriterBeforeOffers returns the request of a suspended writer of lock "a", which is offered to many later readers.
+func (f *fixture) suspendWriterBeforeOffers() *meridianv1.Request {
 	const readerCount = 3 * tickBudget
-	f := newFixture(t)
 	f.skipsInvariants = true
 	table, token := f.getTable(), f.acquire(holderSessionID, "a").Token
 	writer := buildAcquire(holderSessionID+1, true, "a")
@@ -29,8 +29,15 @@ func TestReturningWriterChangesFewWaiters(t *testing.T) {
 	f.write(buildRelease(holderSessionID, token, "a"))
 	lockIndex := table.FindLock("a")
 	for table.FindNextWaiter(lockIndex) != 0 {
-		require.Equal(t, statusOK, f.write(buildReader(int(table.Waiters.Get(table.FindNextWaiter(lockIndex)).AcquireID-1))).Status)
+		require.Equal(f.t, statusOK, f.write(buildReader(int(table.Waiters.Get(table.FindNextWaiter(lockIndex)).AcquireID-1))).Status)
 	}
+	return writer
+}
+
+func TestReturningWriterChangesFewWaiters(t *testing.T) {
+	f := newFixture(t)
+	writer, table := f.suspendWriterBeforeOffers(), f.getTable()
+	lockIndex := table.FindLock("a")
 	previousCount, _ := table.GetOffers(lockIndex)
 	require.Equal(t, meridianv1.Status_STATUS_RETRY, f.write(writer.CloneVT()).Status)
 	offerCount, _ := table.GetOffers(lockIndex)
