@@ -75,6 +75,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A dominant identity starved its own clients in other regions](dominant-identity-starved-its-remote-clients.md)
 - [Node status named an unreadable namespace](dominant-namespace-disclosed.md)
 - [A recovery never ends after a downgrade of every voter (open)](downgrade-during-a-recovery.md)
+- [A dropped list of changes delayed all local calls](dropped-list-delayed-all-local-calls.md)
 - [One duplicate hardware ID gave two holders](duplicate-hardware-id.md)
 - [The answer to an earlier request finished the standby probe](earlier-answer-finished-the-probe.md)
 - [A history from release 0.7.0 accepted another cluster's cursor](earlier-history-accepted-a-foreign-cursor.md)
@@ -233,6 +234,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A new election set that crashes with its group's leader is never reported](new-election-set-crashes-with-the-leader.md)
 - [A new era confirmed expiries while the old one still acknowledged](new-era-confirmed-expiries.md)
 - [A new leader checked every session in one tick](new-leader-checked-every-session-in-one-tick.md)
+- [A new leader resent a whole `fast` table](new-leader-resent-a-whole-table.md)
 - [node replace acted before it checked its right](node-replace-acted-without-its-right.md)
 - [A node that had missed a restore blocked its group](nodes-that-missed-a-restore.md)
 - [Old voters returned beside a restored cluster](old-voters-after-restore.md)

@@ -35,4 +35,4 @@ On the slow link, another remote client completed 37 and 38 cycles beside 12,000
 and its header, which by estimate brings the stream to the transport's 2 MiB/s of datagram copies. Compressing each message was not tried.
 
 A stream beyond the first 64 recovers a lost chunk one round trip later, and the timeouts of more than 256 waiting tables are up to 160 ms late. First copies of 65,000 idle namespaces take 20 s.
-[A backlog above 1 MiB](../../docs/known-issues/new-leader-copies-only-its-backlog.md) is still replaced by a whole copy, and [a large takeover](../../docs/known-issues/view-of-a-large-takeover-fits-in-short-entries.md) is still one entry.
+A backlog above 1 MiB was replaced by a whole copy until [a later fix](new-leader-resent-a-whole-table.md), and [a large takeover](../../docs/known-issues/view-of-a-large-takeover-fits-in-short-entries.md) is still one entry.

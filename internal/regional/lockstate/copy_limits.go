@@ -1,12 +1,13 @@
 package lockstate
 
 // Without a global majority, a lost secondary is not replaced, and no acknowledgement shortens the list of changes.
-// Two limits bound that list. After a long stall, a logged command stops the table's new remote acquisitions.
-// Other commands still make changes, so each replica also drops a list that is too large. The list is not
-// replicated state: without it, a leader sends a whole copy, and delays every output until that is acknowledged.
+// Two limits bound that list. After a long stall, a logged command stops the table's new remote sessions and acquisitions.
+// Other commands still make changes, so each replica also drops changes from a list that is too large. The list is not
+// replicated state: without all of it, a leader sends a whole copy. A key for each dropped record still limits the delays to those records.
 
 import (
 	"cmp"
+	"hash/fnv"
 	"slices"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -24,6 +25,8 @@ const (
 	listedChangeOverhead = 160
 	// checksPerListedSize is how often limitListedChanges checks while the lists grow by its limit.
 	checksPerListedSize = 16
+	// maxDroppedCount bounds the changes that one entry drops, to about 10 ms.
+	maxDroppedCount = 1 << 14
 )
 
 func (s *State) applyStalledCopies(copies []*peerpb.CopyReply) {
@@ -34,29 +37,27 @@ func (s *State) applyStalledCopies(copies []*peerpb.CopyReply) {
 	}
 }
 
-// isBlockedByStalledCopy reports whether c starts a remote acquisition whose answer the owner could not send. Guard STALLED_COPY_BLOCKS.
+// isBlockedByStalledCopy reports whether c starts a remote session or acquisition whose answer the owner could not send. Guard STALLED_COPY_BLOCKS.
 func (t *Table) isBlockedByStalledCopy(c *call) bool {
-	if t.tracker == nil || !t.tracker.isStalled || c.request.Operation != meridianv1.Operation_OPERATION_ACQUIRE || c.request.ExistingOnly {
+	if t.tracker == nil || !t.tracker.isStalled {
 		return false
 	}
+	startsAcquisition := c.request.Operation == meridianv1.Operation_OPERATION_ACQUIRE && !c.request.ExistingOnly
 	index := t.FindSession(c.request.SessionId)
 	if index == 0 {
-		return c.isRemote
+		return c.isRemote && (startsAcquisition || c.request.Attach != nil)
 	}
-	return t.IsRemote(index) &&
+	return startsAcquisition && t.IsRemote(index) &&
 		t.current.records.FindWaiter(lockstore.WaiterKey{Session: index, Lock: t.FindLock(c.request.Name), AcquireID: c.getAcquireID()}) == 0
 }
 
 func (c *latestChange) estimateSize() int { return listedChangeOverhead + len(c.name) }
 
 func (k *changeTracker) estimateSize() int {
-	if k.stream == nil {
-		return k.listedSize
-	}
-	return k.listedSize + k.stream.changes.size + listedChangeOverhead*len(k.stream.changes.chunks)
+	return k.listedSize + k.backlog.size + listedChangeOverhead*len(k.backlog.chunks)
 }
 
-// limitListedChanges follows each entry. Above maxSize, it removes superseded changes, and then the largest lists until half of that is left.
+// limitListedChanges follows each entry. Above maxSize, it removes superseded changes, and then drops the oldest of the largest lists.
 func (s *State) limitListedChanges(maxSize int) {
 	if s.uncheckedChangeSize < maxSize/checksPerListedSize {
 		return
@@ -77,9 +78,14 @@ func (s *State) limitListedChanges(maxSize int) {
 		totalSize -= k.removeSupersededChanges()
 	}
 	slices.SortStableFunc(trackers, func(a, b *changeTracker) int { return cmp.Compare(b.estimateSize(), a.estimateSize()) })
-	for ; totalSize > maxSize/2; trackers = trackers[1:] {
-		totalSize -= trackers[0].estimateSize()
-		trackers[0].dropChanges()
+	for remainingCount := maxDroppedCount; totalSize > maxSize/2; trackers = trackers[1:] {
+		k := trackers[0]
+		count, size := min(len(k.changes), remainingCount), k.estimateSize()
+		k.dropChanges(count)
+		if totalSize, remainingCount = totalSize-size+k.estimateSize(), remainingCount-count; remainingCount == 0 {
+			s.uncheckedChangeSize = maxSize // The next entry checks again.
+			return
+		}
 	}
 }
 
@@ -95,15 +101,53 @@ func (k *changeTracker) removeSupersededChanges() (removedSize int) {
 	return removedSize
 }
 
-// dropChanges leaves the tracker as after a snapshot, except that a whole copy in transit continues.
-func (k *changeTracker) dropChanges() {
-	k.unlistedIndex, k.unknownIndex = k.changedIndex, k.changedIndex // Guard DROP_MARKS_UNLISTED.
-	k.changes, k.listedSize, k.byName, k.bySessionID = nil, 0, map[string]*latestChange{}, map[uint64]*latestChange{}
-	k.byWaiter = nil
-	if stream := k.stream; stream != nil {
-		if stream.changes, stream.encodedIndex = (chunkQueue{}), 0; stream.whole != nil {
-			stream.encodedIndex = stream.whole.index
+// dropChanges drops the backlog and the first count changes. It keeps a key for each of their records that can delay an output.
+// A whole copy in transit continues.
+func (k *changeTracker) dropChanges(count int) {
+	for change := range k.iterateVisibleChanges(count) {
+		if change.kind == changeOfLock {
+			k.addDroppedKey(getDroppedLockKey(change.name))
+		} else {
+			k.addDroppedKey(change.id)
 		}
 	}
+	k.removeChanges(count)
+	k.discardBacklog()
 	k.table.markCopying()
+}
+
+// droppedRecords has a key for each lock and session with a dropped change. A collision only delays an output.
+// A stall stops new remote records, so the keys are bounded by the table's size and by the changes before that.
+type droppedRecords struct {
+	// index is at least that of each dropped change.
+	index uint64
+	// keys is only appended to, so a snapshot can share it.
+	keys   []uint64
+	keySet map[uint64]struct{}
+}
+
+// getDroppedLockKey is part of the format of a snapshot. The key of a session is its ID.
+func getDroppedLockKey(name string) uint64 {
+	hash := fnv.New64a()
+	_, _ = hash.Write([]byte(name)) // A hash returns no error.
+	return hash.Sum64()
+}
+
+func (k *changeTracker) addDroppedKey(key uint64) {
+	if k.dropped == nil {
+		k.dropped = &droppedRecords{keySet: map[uint64]struct{}{}}
+	}
+	d := k.dropped
+	d.index = k.changedIndex
+	if d.keySet[key] = struct{}{}; len(d.keySet) > len(d.keys) {
+		d.keys = append(d.keys, key)
+	}
+}
+
+// getDependency returns 0 for a record without a dropped change.
+func (d *droppedRecords) getDependency(key uint64) uint64 {
+	if _, isDropped := d.keySet[key]; isDropped { // Guard DELAY_DROPPED.
+		return d.index
+	}
+	return 0
 }

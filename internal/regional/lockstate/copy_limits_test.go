@@ -103,3 +103,51 @@ func TestLongBacklogIsNotListedForAChunk(t *testing.T) {
 	f.synchronize()
 	require.Equal(t, 1, f.takeOver().getTable().LockCount())
 }
+
+func TestLocalReadIgnoresUncopiedRecordsBeyondTheListLimit(t *testing.T) {
+	const lockCount = 20
+	f := newCopyFixture(t)
+	f.complete(fromRemote, buildAcquire(1, false, "copied"))
+	f.complete(fromRemote, buildAcquire(2, false, "closed"))
+	held := f.complete(fromRemote, buildAcquire(1, false, "released"))
+	f.send(fromRemote, buildRelease(1, held.Token, "released"))
+	f.send(fromRemote, &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_CLOSE_SESSION, SessionId: 2})
+	for index := range lockCount {
+		f.send(fromRemote, buildAcquire(1, false, fmt.Sprint(index)))
+	}
+	f.state.limitListedChanges(lockCount * listedChangeOverhead / 2)
+	require.Empty(t, f.getTable().tracker.changes)
+	for range 3 {
+		for name, expectsDelay := range map[string]bool{"unused": false, "copied": false, "closed": true, "released": true, "0": true} {
+			require.Equal(t, expectsDelay, f.isReadDelayed(name), name)
+		}
+		require.Equal(t, statusOK, f.outputs[f.send(fromLocal, buildAcquire(3, false, fmt.Sprint("local", f.lastRequestID)))].GetStatus())
+		f.replaceLeader(f.restoreSnapshot())
+	}
+	f.synchronize()
+	require.False(t, f.isReadDelayed("released"))
+	require.Nil(t, f.getTable().tracker.dropped)
+}
+
+func TestStalledCopyStopsNewRemoteSessions(t *testing.T) {
+	f := newCopyFixture(t)
+	f.stallCopy()
+	f.send(fromRemote, &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_CANCEL, SessionId: 2, Name: "a", AcquireId: 1})
+	require.Zero(t, f.getTable().FindSession(2))
+}
+
+func TestOneEntryDropsFewChanges(t *testing.T) {
+	f := newCopyFixture(t)
+	f.send(fromRemote, buildAcquire(1, false, "a"))
+	tracker := f.getTable().tracker
+	for index := range 2 * maxDroppedCount {
+		tracker.RecordLockChange(fmt.Append(nil, index))
+	}
+	for range 2 {
+		previousCount := len(tracker.changes)
+		f.state.limitListedChanges(1000)
+		require.Len(t, tracker.changes, previousCount-maxDroppedCount)
+		require.True(t, f.isReadDelayed("0"))
+		require.True(t, f.isReadDelayed(fmt.Sprint(2*maxDroppedCount-1)))
+	}
+}

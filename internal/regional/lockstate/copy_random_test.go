@@ -83,6 +83,8 @@ type copyChecker struct {
 	sentChunks []*peerpb.CopyChunk
 	// hadFormat6 is set if the secondary has started with that format, whose grants lack Hold.min_hold_ms.
 	hadFormat6 bool
+	// backlogRandom is separate, so that a seed's requests and messages do not depend on changeBacklog.
+	backlogRandom *rand.Rand
 	// applyCommand makes one random change.
 	applyCommand func()
 }
@@ -91,7 +93,7 @@ func newCopyChecker(t *testing.T, seed uint64, secondaryVersion uint32) *copyChe
 	c := &copyChecker{
 		copyFixture: newCopyFixtureWithVersion(t, secondaryVersion), random: rand.New(rand.NewPCG(seed, 7)),
 		requests: map[uint64]*meridianv1.Request{}, executedAt: map[uint64]uint64{}, states: map[uint64]ownerState{},
-		hadFormat6: secondaryVersion == FastPolicyVersion,
+		hadFormat6: secondaryVersion == FastPolicyVersion, backlogRandom: rand.New(rand.NewPCG(seed, 8)),
 	}
 	c.follower, c.applyCommand = c.restoreSnapshot(), func() { c.applyRandomCommands(c.random, 1) }
 	c.recordState()
@@ -257,7 +259,21 @@ func (c *copyChecker) deliverRandomMessages() {
 	}
 }
 
+// changeBacklog does what only many changes cause, on either replica.
+func (c *copyChecker) changeBacklog() {
+	tracker := []*State{c.state, c.follower}[c.backlogRandom.IntN(2)].tablesByName[testNamespace].tracker
+	switch choice := c.backlogRandom.IntN(200); {
+	case choice < 40 && tracker.table.getContext() != nil:
+		tracker.extendBacklog()
+	case choice == 40:
+		tracker.dropChanges(c.backlogRandom.IntN(len(tracker.changes) + 1))
+	case choice == 41:
+		tracker.discardBacklog()
+	}
+}
+
 func (c *copyChecker) runRandomStep() {
+	c.changeBacklog()
 	switch choice := c.random.IntN(200); {
 	case choice < 90:
 		c.isRemote = c.random.IntN(2) == 0

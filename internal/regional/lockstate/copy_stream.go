@@ -14,11 +14,6 @@ import (
 )
 
 const (
-	// A whole copy replaces changes that exceed maxChangeChunkSize, or queued ones that exceed maxQueuedChangeSize.
-	maxChangeChunkSize  = 1 << 20
-	maxQueuedChangeSize = 64 << 20
-	// More records than maxChunkRecordCount count as too large, so that a new leader does not encode a long backlog in vain.
-	maxChunkRecordCount = maxChangeChunkSize / 16
 	// maxCopyReportCount bounds each list of reports for the global leader, which are repeated until they have had their effect.
 	maxCopyReportCount = 4096
 	// copyWindowSize bounds the unacknowledged bytes of a stream.
@@ -37,34 +32,6 @@ type CopyHost interface {
 	RunInBackground(work func(), done func())
 }
 
-type queuedChunk struct {
-	*peerpb.CopyChunk
-	queuedAt clock.Instant
-}
-
-// chunkQueue has unacknowledged chunks, of which the first sentCount are sent.
-type chunkQueue struct {
-	chunks         []queuedChunk
-	sentCount      int
-	size, sentSize int
-}
-
-func (q *chunkQueue) addChunk(chunk *peerpb.CopyChunk, now clock.Instant) {
-	q.chunks, q.size = append(q.chunks, queuedChunk{chunk, now}), q.size+len(chunk.Data)
-}
-
-// removeChunks reports whether the first chunk was acknowledged.
-func (q *chunkQueue) removeChunks(isAcknowledged func(*peerpb.CopyChunk) bool) (hasRemoved bool) {
-	for ; len(q.chunks) > 0 && isAcknowledged(q.chunks[0].CopyChunk); hasRemoved = true {
-		size := len(q.chunks[0].Data)
-		if q.size -= size; q.sentCount > 0 {
-			q.sentCount, q.sentSize = q.sentCount-1, q.sentSize-size
-		}
-		q.chunks[0], q.chunks = queuedChunk{}, q.chunks[1:]
-	}
-	return hasRemoved
-}
-
 // wholeCopy is the table at index. It is in transit until the secondary has acknowledged that index.
 type wholeCopy struct {
 	index     uint64
@@ -78,22 +45,28 @@ type wholeCopy struct {
 
 // copyStream is what one leader has sent under one secondary ID.
 type copyStream struct {
-	// whole and changes bring the copy to encodedIndex. changes are sent once whole is nil.
-	whole        *wholeCopy
-	changes      chunkQueue
-	encodedIndex uint64
-	// needsWholeCopy is set while the changes after encodedIndex are unknown, or too large.
-	needsWholeCopy bool
+	// whole is nil unless a whole copy is in transit.
+	whole *wholeCopy
+	// sentIndex is the highest index of a chunk or piece that this leader has sent.
+	sentIndex uint64
 	// progressAt is the last acknowledgement of a chunk, or a later time at which none was outstanding.
 	progressAt, probedAt, resentAt clock.Instant
 }
 
-func (s *copyStream) getActiveQueue() *chunkQueue {
-	if s.whole != nil {
-		return &s.whole.pieces
+// getActiveQueue is for a leader. The backlog is sent once the secondary has its base.
+func (k *changeTracker) getActiveQueue() *chunkQueue {
+	switch {
+	case k.stream.whole != nil:
+		return &k.stream.whole.pieces
+	case k.needsWholeCopy():
+		return &chunkQueue{}
+	default:
+		return &k.backlog
 	}
-	return &s.changes
 }
+
+// needsWholeCopy reports whether the backlog does not reach back to the secondary's copy.
+func (k *changeTracker) needsWholeCopy() bool { return k.acknowledgedIndex < k.unlistedIndex }
 
 // AdvanceCopies sends the chunks and the delayed outputs that are due. It returns the size of the changes that it has encoded.
 func (s *State) AdvanceCopies(context *Context, host CopyHost) (encodedSize int) {
@@ -121,6 +94,7 @@ func (s *State) StopCopies() {
 	for _, table := range s.tables {
 		if table.tracker != nil {
 			table.tracker.stream = nil
+			table.tracker.backlog.restartSending()
 		}
 	}
 	s.delayedSize, s.dividedBatches = 0, nil
@@ -133,41 +107,19 @@ func (k *changeTracker) encodeChanges() (size int) {
 		k.stream = &copyStream{}
 	}
 	stream := k.stream
-	if stream.whole == nil && len(stream.changes.chunks) == 0 {
+	if stream.whole == nil && stream.sentIndex <= k.acknowledgedIndex {
 		stream.progressAt = now
 	}
-	// An acknowledgement of an earlier leader's chunk can pass encodedIndex, and removes the changes up to it from the list.
-	baseIndex := max(stream.encodedIndex, k.acknowledgedIndex)
-	if baseIndex == k.changedIndex {
-		stream.needsWholeCopy = false
-		return 0
-	}
-	// Guard COPY_UNLISTED: the list of changes must reach back to the base.
-	stream.needsWholeCopy = stream.needsWholeCopy || baseIndex < k.unlistedIndex
-	table.refreshAge()
-	if !stream.needsWholeCopy {
-		var data []byte
-		if changed := k.listChangedRecords(baseIndex); changed != nil {
-			data = table.EncodeChanges(changed, maxChangeChunkSize)
-		}
-		if stream.needsWholeCopy = data == nil || stream.changes.size > maxQueuedChangeSize; !stream.needsWholeCopy {
-			chunk := k.newChunk(baseIndex, k.changedIndex)
-			chunk.Data, stream.encodedIndex = data, k.changedIndex
-			stream.changes.addChunk(chunk, now)
-			table.shared.uncheckedChangeSize += len(data)
-			return len(data)
-		}
+	if stream.whole != nil || !k.needsWholeCopy() {
+		size = k.extendBacklog()
 	}
 	// An earlier whole copy completes first, so that responses are released under any load.
-	if stream.whole == nil && table.admitWholeCopy() {
+	if stream.whole == nil && k.needsWholeCopy() && table.admitWholeCopy() {
+		table.refreshAge()
+		k.discardBacklog()
 		stream.whole = &wholeCopy{index: k.changedIndex, startedAt: now, encoder: table.NewCopyEncoder()}
-		stream.changes, stream.encodedIndex, stream.needsWholeCopy = chunkQueue{}, k.changedIndex, false
 	}
-	return 0
-}
-
-func (k *changeTracker) newChunk(baseIndex, index uint64) *peerpb.CopyChunk {
-	return &peerpb.CopyChunk{Namespace: k.table.Namespace.Name, SecondaryId: k.secondaryID, BaseIndex: baseIndex, Index: index}
+	return size
 }
 
 // encodePieces keeps the encoding of the whole copy just ahead of the window.
@@ -199,7 +151,7 @@ func (k *changeTracker) encodePieces(host CopyHost) {
 func (k *changeTracker) sendChunks(host CopyHost) {
 	k.encodePieces(host)
 	stream, group, now := k.stream, k.table.Namespace.Secondary.Group, k.table.getContext().Now
-	queue := stream.getActiveQueue()
+	queue := k.getActiveQueue()
 	if waitingSince := max(stream.progressAt, stream.probedAt); queue.sentCount > 0 && now.Sub(waitingSince) >= copyProbeInterval {
 		// A chunk whose base is its index has no effect. It is answered with an acknowledgement, or with a gap.
 		index := queue.chunks[queue.sentCount-1].Index
@@ -209,7 +161,7 @@ func (k *changeTracker) sendChunks(host CopyHost) {
 	}
 	for ; queue.sentCount < len(queue.chunks) && queue.sentSize < copyWindowSize; queue.sentCount++ {
 		chunk := queue.chunks[queue.sentCount].CopyChunk
-		queue.sentSize += len(chunk.Data)
+		queue.sentSize, stream.sentIndex = queue.sentSize+len(chunk.Data), max(stream.sentIndex, chunk.Index)
 		host.SendChunk(group, chunk)
 	}
 }
@@ -232,7 +184,7 @@ func (s *State) advanceStream(host CopyHost, reply *peerpb.CopyReply) {
 	s.releaseOutputs(tracker.table)
 
 	stream, now := tracker.stream, context.Now
-	hasProgress := stream.changes.removeChunks(func(chunk *peerpb.CopyChunk) bool { return chunk.Index <= reply.Index })
+	hasProgress := tracker.trimBacklog()
 	if whole := stream.whole; whole != nil && whole.index <= reply.Index {
 		stream.whole, hasProgress = nil, true
 		tracker.table.markCopying()
@@ -243,8 +195,9 @@ func (s *State) advanceStream(host CopyHost, reply *peerpb.CopyReply) {
 		stream.progressAt, stream.resentAt = now, 0
 	}
 	// Each chunk after a lost one reports the same gap.
-	if queue := stream.getActiveQueue(); reply.HasGap && reply.Index >= tracker.acknowledgedIndex && now.Sub(stream.resentAt) >= copyProbeInterval {
-		queue.sentCount, queue.sentSize, stream.resentAt = 0, 0, now
+	if reply.HasGap && reply.Index >= tracker.acknowledgedIndex && now.Sub(stream.resentAt) >= copyProbeInterval {
+		tracker.getActiveQueue().restartSending()
+		stream.resentAt = now
 	}
 	tracker.sendChunks(host)
 }
@@ -279,7 +232,7 @@ func (s *State) ListStalledCopies(since clock.Instant) (namespaces []*meridianv1
 }
 
 func (k *changeTracker) hasStalledSince(since clock.Instant) bool {
-	return k.stream != nil && k.stream.getActiveQueue().sentCount > 0 && k.stream.progressAt < since
+	return k.stream != nil && k.getActiveQueue().sentCount > 0 && k.stream.progressAt < since
 }
 
 // getSecondaryLag returns, on a leader, the age of the oldest chunk that the table's secondary has not acknowledged, or 0.
@@ -289,8 +242,8 @@ func (t *Table) getSecondaryLag(now clock.Instant) time.Duration {
 		return 0
 	case k.stream.whole != nil:
 		return now.Sub(k.stream.whole.startedAt)
-	case len(k.stream.changes.chunks) > 0:
-		return now.Sub(k.stream.changes.chunks[0].queuedAt)
+	case len(k.backlog.chunks) > 0:
+		return now.Sub(k.backlog.chunks[0].queuedAt)
 	default:
 		return 0
 	}

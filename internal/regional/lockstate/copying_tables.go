@@ -25,6 +25,8 @@ type copyingTables struct {
 	waiting []*Table
 	// due is the part of waiting that AdvanceCopies visits next.
 	due []*Table
+	// unencoded has the trackers that need a chunk after the present entry.
+	unencoded []*changeTracker
 	// The present round of ScanCopies has visited the first scannedCount of waiting.
 	scannedCount int
 	// wholeCopyStartCount is that of the present tick.

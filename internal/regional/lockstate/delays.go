@@ -124,12 +124,19 @@ func (t *Table) getCommandDependency(sessionID uint64, names []string) uint64 {
 }
 
 func (t *Table) getSessionDependency(id uint64) uint64 {
-	return max(t.tracker.unknownIndex, t.tracker.bySessionID[id].getVisibleIndex())
+	dependency := max(t.tracker.unknownIndex, t.tracker.bySessionID[id].getVisibleIndex())
+	if dropped := t.tracker.dropped; dropped != nil {
+		dependency = max(dependency, dropped.getDependency(id))
+	}
+	return dependency
 }
 
 // getLockDependency includes the end or the revocation of a holder, which changes no record of the lock.
 func (t *Table) getLockDependency(name string) uint64 {
 	dependency := max(t.tracker.byName[name].getVisibleIndex(), t.tracker.unknownIndex) // Guard DELAY_UNLISTED.
+	if dropped := t.tracker.dropped; dropped != nil {
+		dependency = max(dependency, dropped.getDependency(getDroppedLockKey(name)))
+	}
 	if t.tracker.endedIndex <= t.tracker.releasedIndex {
 		return dependency
 	}

@@ -94,18 +94,13 @@ func TestLocalReadIgnoresManyUncopiedRecordsAfterASnapshot(t *testing.T) {
 }
 
 func TestIncompleteRecordsEndNoDelay(t *testing.T) {
-	for name, loseRecords := range map[string]func(*copyFixture){
-		"dropped list": func(f *copyFixture) { f.getTable().tracker.dropChanges() },
-		"format 6":     func(f *copyFixture) { f.setVersion(uncopiedRecordsVersion - 1) },
-	} {
-		f := newCopyFixture(t)
-		held := f.complete(fromRemote, buildAcquire(2, false, "released"))
-		f.send(fromRemote, buildRelease(2, held.Token, "released"))
-		loseRecords(f)
-		f.replaceLeader(f.restoreSnapshot())
-		f.setVersion(LatestVersion)
-		f.replaceLeader(f.restoreSnapshot())
-		require.True(t, f.isReadDelayed("released"), name)
-		require.True(t, f.isReadDelayed("unused"), name)
-	}
+	f := newCopyFixture(t)
+	held := f.complete(fromRemote, buildAcquire(2, false, "released"))
+	f.send(fromRemote, buildRelease(2, held.Token, "released"))
+	f.setVersion(uncopiedRecordsVersion - 1)
+	f.replaceLeader(f.restoreSnapshot())
+	f.setVersion(LatestVersion)
+	f.replaceLeader(f.restoreSnapshot())
+	require.True(t, f.isReadDelayed("released"))
+	require.True(t, f.isReadDelayed("unused"))
 }

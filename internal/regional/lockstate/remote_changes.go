@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
@@ -59,10 +60,16 @@ type changeTracker struct {
 	acknowledgedIndex uint64
 	// Nothing waits for the changes up to releasedIndex. They are acknowledged, or precede the first copy.
 	releasedIndex uint64
-	// The changes up to unlistedIndex precede the assignment or this replica's snapshot, or were dropped (copy_limits.go).
+	// Only a whole copy brings the secondary up to unlistedIndex. Those changes precede the assignment, or were discarded.
 	unlistedIndex uint64
-	// unknownIndex is unlistedIndex, or 0 if the snapshot has named the records that those changes concern (uncopied_records.go).
+	// The changes up to unknownIndex may concern any record. It is 0 if a snapshot has named them (uncopied_records.go).
 	unknownIndex uint64
+	// backlog has the unacknowledged chunks up to encodedIndex, and unencodedSize estimates the later changes (copy_backlog.go).
+	backlog       chunkQueue
+	encodedIndex  uint64
+	unencodedSize int
+	// dropped is nil unless unacknowledged changes were dropped from the list (copy_limits.go).
+	dropped *droppedRecords
 	// endedIndex is that of the latest change to a session that has ended or is revoked.
 	endedIndex uint64
 	// changes has the values of the maps, in the order of their indexes. Every request looks up its
@@ -102,12 +109,12 @@ func (t *Table) followSecondary() {
 	t.markCopying()
 }
 
-// restoreTracker is for a table from a snapshot, which at most names the records with unacknowledged changes.
-func (t *Table) restoreTracker(start *statepb.TableStart, uncopied []*statepb.UncopiedRecords) {
+// restoreTracker is for a table from a snapshot, which may lack its unacknowledged changes.
+func (t *Table) restoreTracker(start *statepb.TableStart, uncopied []*statepb.UncopiedRecords, now clock.Instant) {
 	if t.Namespace.Secondary != nil && t.current != nil {
 		t.startTracker(start.ChangedIndex, start.AcknowledgedIndex)
 		if t.tracker.isStalled = start.IsCopyStalled; uncopied != nil {
-			t.tracker.restoreUncopiedRecords(uncopied)
+			t.tracker.restoreUncopiedRecords(uncopied, now)
 		}
 		t.markCopying()
 	}
@@ -201,6 +208,7 @@ func (k *changeTracker) RecordSetChange(name string) {
 
 func (k *changeTracker) listChange(change *latestChange) {
 	if index := k.table.getContext().Index; change.index != index {
+		k.countUnencodedChange(change)
 		change.index, k.changedIndex = index, index
 		k.changes = append(k.changes, listedChange{index, change})
 		k.listedSize += change.estimateSize()
@@ -263,7 +271,14 @@ func (k *changeTracker) acknowledgeChanges(reply *peerpb.CopyReply) {
 	k.secondaryVersion = max(k.secondaryVersion, reply.Version)
 	k.acknowledgedIndex = max(k.acknowledgedIndex, min(reply.Index, k.changedIndex))
 	k.releasedIndex = max(k.releasedIndex, k.acknowledgedIndex)
-	count := k.countChangesUpTo(k.acknowledgedIndex)
+	k.removeChanges(k.countChangesUpTo(k.acknowledgedIndex))
+	if k.dropped != nil && k.dropped.index <= k.releasedIndex {
+		k.dropped = nil
+	}
+}
+
+// removeChanges removes the first count changes from the list and the maps.
+func (k *changeTracker) removeChanges(count int) {
 	for _, listed := range k.changes[:count] {
 		k.listedSize -= listed.change.estimateSize()
 		switch change := listed.change; {
@@ -294,6 +309,7 @@ func (s *State) applyAcknowledgements(list *statepb.CopyReplyList) {
 			tracker.isStalled = tracker.isStalled && reply.Index <= tracker.loggedIndex
 			tracker.loggedIndex = max(tracker.loggedIndex, reply.Index)
 			tracker.acknowledgeChanges(reply)
+			tracker.trimBacklog()
 		}
 	}
 	s.applyStalledCopies(list.StalledCopies)

@@ -131,11 +131,12 @@ func TestChunkOfAnEndedCopyHasNoEffect(t *testing.T) {
 	require.Empty(t, f.secondary.state.copies)
 }
 
-// addRemoteLocks returns after the owner has granted them, without sending any chunk.
+// addRemoteLocks returns after the owner has granted them, without sending any chunk. It uses one entry, whose changes no replica can divide.
 func (f *copyFixture) addRemoteLocks(prefix string, count int) {
-	for i := range count {
-		f.send(fromRemote, buildAcquire(1, false, fmt.Sprint(prefix, strings.Repeat("x", 200), i)))
-	}
+	f.isRemote = fromRemote
+	f.writeAll(count, func(i int) *meridianv1.Request {
+		return buildAcquire(1, false, fmt.Sprint(prefix, strings.Repeat("x", 200), i))
+	})
 }
 
 func TestLargeChangeReplacesTheCopyOnlyWithItsLastPiece(t *testing.T) {

@@ -90,7 +90,7 @@ func (d *SnapshotDecoder) FinishState(now clock.Instant) (*State, error) {
 		}
 		table := newTable(records, &s.sharedState, now)
 		s.tables, s.tablesByName[records.Namespace.Name] = append(s.tables, table), table
-		table.restoreTracker(d.starts[i], d.uncopied[records])
+		table.restoreTracker(d.starts[i], d.uncopied[records], now)
 		table.followHistorySettings(true)
 		if table.Namespace.Imported {
 			table.importedAt = now // The snapshot may directly follow the transfer.

@@ -741,9 +741,15 @@ func (x *CopyReplyList) GetStalledCopies() []*peerpb.CopyReply {
 // The UncopiedRecords of a table name every record with a visible change that its secondary may lack. They are the knowledge of
 // the replica that has written the snapshot, and no replicated state. A table without any may have such a change to any record.
 type UncopiedRecords struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	LockNames     []string               `protobuf:"bytes,4,rep,name=lock_names,json=lockNames,proto3" json:"lock_names,omitempty"`
-	SessionIds    []uint64               `protobuf:"fixed64,5,rep,packed,name=session_ids,json=sessionIds,proto3" json:"session_ids,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	LockNames  []string               `protobuf:"bytes,4,rep,name=lock_names,json=lockNames,proto3" json:"lock_names,omitempty"`
+	SessionIds []uint64               `protobuf:"fixed64,5,rep,packed,name=session_ids,json=sessionIds,proto3" json:"session_ids,omitempty"`
+	// These stand for the records of a dropped list: the ID of a session, or the 64-bit FNV-1a hash of a lock's name.
+	DroppedKeys []uint64 `protobuf:"fixed64,6,rep,packed,name=dropped_keys,json=droppedKeys,proto3" json:"dropped_keys,omitempty"`
+	// Set in a table's first UncopiedRecords.
+	Backlog *CopyBacklog `protobuf:"bytes,7,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	// The next chunk of that backlog.
+	Chunk         *peerpb.CopyChunk `protobuf:"bytes,8,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -792,6 +798,80 @@ func (x *UncopiedRecords) GetSessionIds() []uint64 {
 	return nil
 }
 
+func (x *UncopiedRecords) GetDroppedKeys() []uint64 {
+	if x != nil {
+		return x.DroppedKeys
+	}
+	return nil
+}
+
+func (x *UncopiedRecords) GetBacklog() *CopyBacklog {
+	if x != nil {
+		return x.Backlog
+	}
+	return nil
+}
+
+func (x *UncopiedRecords) GetChunk() *peerpb.CopyChunk {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
+}
+
+// The chunks of a CopyBacklog bring a copy at the higher of both indexes up to TableStart.changed_index.
+type CopyBacklog struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	AcknowledgedIndex uint64                 `protobuf:"varint,1,opt,name=acknowledged_index,json=acknowledgedIndex,proto3" json:"acknowledged_index,omitempty"`
+	UnlistedIndex     uint64                 `protobuf:"varint,2,opt,name=unlisted_index,json=unlistedIndex,proto3" json:"unlisted_index,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *CopyBacklog) Reset() {
+	*x = CopyBacklog{}
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyBacklog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyBacklog) ProtoMessage() {}
+
+func (x *CopyBacklog) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyBacklog.ProtoReflect.Descriptor instead.
+func (*CopyBacklog) Descriptor() ([]byte, []int) {
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CopyBacklog) GetAcknowledgedIndex() uint64 {
+	if x != nil {
+		return x.AcknowledgedIndex
+	}
+	return 0
+}
+
+func (x *CopyBacklog) GetUnlistedIndex() uint64 {
+	if x != nil {
+		return x.UnlistedIndex
+	}
+	return 0
+}
+
 type SessionList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
@@ -804,7 +884,7 @@ type SessionList struct {
 
 func (x *SessionList) Reset() {
 	*x = SessionList{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[4]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +896,7 @@ func (x *SessionList) String() string {
 func (*SessionList) ProtoMessage() {}
 
 func (x *SessionList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[4]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +909,7 @@ func (x *SessionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionList.ProtoReflect.Descriptor instead.
 func (*SessionList) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SessionList) GetNamespace() string {
@@ -871,7 +951,7 @@ type AcquisitionList struct {
 
 func (x *AcquisitionList) Reset() {
 	*x = AcquisitionList{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +963,7 @@ func (x *AcquisitionList) String() string {
 func (*AcquisitionList) ProtoMessage() {}
 
 func (x *AcquisitionList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +976,7 @@ func (x *AcquisitionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquisitionList.ProtoReflect.Descriptor instead.
 func (*AcquisitionList) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AcquisitionList) GetNamespace() string {
@@ -934,7 +1014,7 @@ type Acquisition struct {
 
 func (x *Acquisition) Reset() {
 	*x = Acquisition{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +1026,7 @@ func (x *Acquisition) String() string {
 func (*Acquisition) ProtoMessage() {}
 
 func (x *Acquisition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1039,7 @@ func (x *Acquisition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acquisition.ProtoReflect.Descriptor instead.
 func (*Acquisition) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Acquisition) GetSessionId() uint64 {
@@ -1001,7 +1081,7 @@ type GrantList struct {
 
 func (x *GrantList) Reset() {
 	*x = GrantList{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1093,7 @@ func (x *GrantList) String() string {
 func (*GrantList) ProtoMessage() {}
 
 func (x *GrantList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1106,7 @@ func (x *GrantList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantList.ProtoReflect.Descriptor instead.
 func (*GrantList) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GrantList) GetNamespace() string {
@@ -1062,7 +1142,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[8]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1154,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[8]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1167,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Grant) GetName() string {
@@ -1122,7 +1202,7 @@ type ElectionSetList struct {
 
 func (x *ElectionSetList) Reset() {
 	*x = ElectionSetList{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[9]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1214,7 @@ func (x *ElectionSetList) String() string {
 func (*ElectionSetList) ProtoMessage() {}
 
 func (x *ElectionSetList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[9]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1227,7 @@ func (x *ElectionSetList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElectionSetList.ProtoReflect.Descriptor instead.
 func (*ElectionSetList) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ElectionSetList) GetNamespace() string {
@@ -1188,7 +1268,7 @@ type ElectionSet struct {
 
 func (x *ElectionSet) Reset() {
 	*x = ElectionSet{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[10]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1280,7 @@ func (x *ElectionSet) String() string {
 func (*ElectionSet) ProtoMessage() {}
 
 func (x *ElectionSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[10]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1293,7 @@ func (x *ElectionSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElectionSet.ProtoReflect.Descriptor instead.
 func (*ElectionSet) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ElectionSet) GetName() string {
@@ -1263,7 +1343,7 @@ type TombstoneTrim struct {
 
 func (x *TombstoneTrim) Reset() {
 	*x = TombstoneTrim{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[11]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1355,7 @@ func (x *TombstoneTrim) String() string {
 func (*TombstoneTrim) ProtoMessage() {}
 
 func (x *TombstoneTrim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[11]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1368,7 @@ func (x *TombstoneTrim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstoneTrim.ProtoReflect.Descriptor instead.
 func (*TombstoneTrim) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TombstoneTrim) GetNamespace() string {
@@ -1322,7 +1402,7 @@ type MoveStep struct {
 
 func (x *MoveStep) Reset() {
 	*x = MoveStep{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[12]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1414,7 @@ func (x *MoveStep) String() string {
 func (*MoveStep) ProtoMessage() {}
 
 func (x *MoveStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[12]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1427,7 @@ func (x *MoveStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveStep.ProtoReflect.Descriptor instead.
 func (*MoveStep) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MoveStep) GetNamespace() string {
@@ -1398,7 +1478,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[13]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1490,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[13]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1503,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Record) GetHeader() *Header {
@@ -1543,7 +1623,7 @@ type InsertedWaiter struct {
 
 func (x *InsertedWaiter) Reset() {
 	*x = InsertedWaiter{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[14]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1635,7 @@ func (x *InsertedWaiter) String() string {
 func (*InsertedWaiter) ProtoMessage() {}
 
 func (x *InsertedWaiter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[14]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1648,7 @@ func (x *InsertedWaiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InsertedWaiter.ProtoReflect.Descriptor instead.
 func (*InsertedWaiter) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *InsertedWaiter) GetWaiter() *Waiter {
@@ -1609,7 +1689,7 @@ type TableHeader struct {
 
 func (x *TableHeader) Reset() {
 	*x = TableHeader{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[15]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1701,7 @@ func (x *TableHeader) String() string {
 func (*TableHeader) ProtoMessage() {}
 
 func (x *TableHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[15]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1714,7 @@ func (x *TableHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableHeader.ProtoReflect.Descriptor instead.
 func (*TableHeader) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TableHeader) GetAgeMs() uint64 {
@@ -1693,7 +1773,7 @@ type Header struct {
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[16]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1785,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[16]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1798,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Header) GetVersion() uint32 {
@@ -1808,7 +1888,7 @@ type TableStart struct {
 
 func (x *TableStart) Reset() {
 	*x = TableStart{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[17]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1900,7 @@ func (x *TableStart) String() string {
 func (*TableStart) ProtoMessage() {}
 
 func (x *TableStart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[17]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1913,7 @@ func (x *TableStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableStart.ProtoReflect.Descriptor instead.
 func (*TableStart) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TableStart) GetNamespace() string {
@@ -1917,7 +1997,7 @@ type CopyStart struct {
 
 func (x *CopyStart) Reset() {
 	*x = CopyStart{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[18]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2009,7 @@ func (x *CopyStart) String() string {
 func (*CopyStart) ProtoMessage() {}
 
 func (x *CopyStart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[18]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2022,7 @@ func (x *CopyStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyStart.ProtoReflect.Descriptor instead.
 func (*CopyStart) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CopyStart) GetSecondaryId() uint64 {
@@ -2030,7 +2110,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[19]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2042,7 +2122,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[19]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2055,7 +2135,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Session) GetId() uint64 {
@@ -2253,7 +2333,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[20]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2265,7 +2345,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[20]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2278,7 +2358,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Lock) GetName() []byte {
@@ -2414,7 +2494,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[21]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2426,7 +2506,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[21]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2439,7 +2519,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Hold) GetEndAgeMs() uint64 {
@@ -2517,7 +2597,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[22]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2529,7 +2609,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[22]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2542,7 +2622,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Waiter) GetName() []byte {
@@ -2683,7 +2763,7 @@ type TableEnd struct {
 
 func (x *TableEnd) Reset() {
 	*x = TableEnd{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[23]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2695,7 +2775,7 @@ func (x *TableEnd) String() string {
 func (*TableEnd) ProtoMessage() {}
 
 func (x *TableEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[23]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2708,7 +2788,7 @@ func (x *TableEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableEnd.ProtoReflect.Descriptor instead.
 func (*TableEnd) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TableEnd) GetRevision() int64 {
@@ -2801,12 +2881,18 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x04kind\"\x84\x01\n" +
 	"\rCopyReplyList\x122\n" +
 	"\areplies\x18\x01 \x03(\v2\x18.meridian.peer.CopyReplyR\areplies\x12?\n" +
-	"\x0estalled_copies\x18\x02 \x03(\v2\x18.meridian.peer.CopyReplyR\rstalledCopies\"Q\n" +
+	"\x0estalled_copies\x18\x02 \x03(\v2\x18.meridian.peer.CopyReplyR\rstalledCopies\"\xdf\x01\n" +
 	"\x0fUncopiedRecords\x12\x1d\n" +
 	"\n" +
 	"lock_names\x18\x04 \x03(\tR\tlockNames\x12\x1f\n" +
 	"\vsession_ids\x18\x05 \x03(\x06R\n" +
-	"sessionIds\"\x8b\x01\n" +
+	"sessionIds\x12!\n" +
+	"\fdropped_keys\x18\x06 \x03(\x06R\vdroppedKeys\x129\n" +
+	"\abacklog\x18\a \x01(\v2\x1f.meridian.lockstate.CopyBacklogR\abacklog\x12.\n" +
+	"\x05chunk\x18\b \x01(\v2\x18.meridian.peer.CopyChunkR\x05chunk\"c\n" +
+	"\vCopyBacklog\x12-\n" +
+	"\x12acknowledged_index\x18\x01 \x01(\x04R\x11acknowledgedIndex\x12%\n" +
+	"\x0eunlisted_index\x18\x02 \x01(\x04R\runlistedIndex\"\x8b\x01\n" +
 	"\vSessionList\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\x04R\atableId\x12\x1f\n" +
@@ -3030,7 +3116,7 @@ func file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_regional_lockstate_statepb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_regional_lockstate_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_regional_lockstate_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_regional_lockstate_statepb_state_proto_goTypes = []any{
 	(TermEvent)(0),                // 0: meridian.lockstate.TermEvent
 	(AcquisitionState)(0),         // 1: meridian.lockstate.AcquisitionState
@@ -3038,82 +3124,85 @@ var file_internal_regional_lockstate_statepb_state_proto_goTypes = []any{
 	(*Command)(nil),               // 3: meridian.lockstate.Command
 	(*CopyReplyList)(nil),         // 4: meridian.lockstate.CopyReplyList
 	(*UncopiedRecords)(nil),       // 5: meridian.lockstate.UncopiedRecords
-	(*SessionList)(nil),           // 6: meridian.lockstate.SessionList
-	(*AcquisitionList)(nil),       // 7: meridian.lockstate.AcquisitionList
-	(*Acquisition)(nil),           // 8: meridian.lockstate.Acquisition
-	(*GrantList)(nil),             // 9: meridian.lockstate.GrantList
-	(*Grant)(nil),                 // 10: meridian.lockstate.Grant
-	(*ElectionSetList)(nil),       // 11: meridian.lockstate.ElectionSetList
-	(*ElectionSet)(nil),           // 12: meridian.lockstate.ElectionSet
-	(*TombstoneTrim)(nil),         // 13: meridian.lockstate.TombstoneTrim
-	(*MoveStep)(nil),              // 14: meridian.lockstate.MoveStep
-	(*Record)(nil),                // 15: meridian.lockstate.Record
-	(*InsertedWaiter)(nil),        // 16: meridian.lockstate.InsertedWaiter
-	(*TableHeader)(nil),           // 17: meridian.lockstate.TableHeader
-	(*Header)(nil),                // 18: meridian.lockstate.Header
-	(*TableStart)(nil),            // 19: meridian.lockstate.TableStart
-	(*CopyStart)(nil),             // 20: meridian.lockstate.CopyStart
-	(*Session)(nil),               // 21: meridian.lockstate.Session
-	(*Lock)(nil),                  // 22: meridian.lockstate.Lock
-	(*Hold)(nil),                  // 23: meridian.lockstate.Hold
-	(*Waiter)(nil),                // 24: meridian.lockstate.Waiter
-	(*TableEnd)(nil),              // 25: meridian.lockstate.TableEnd
-	(*peerpb.Batch)(nil),          // 26: meridian.peer.Batch
-	(*v1.Directory)(nil),          // 27: meridian.v1.Directory
-	(*peerpb.DirectoryDelta)(nil), // 28: meridian.peer.DirectoryDelta
-	(*peerpb.ImportChunk)(nil),    // 29: meridian.peer.ImportChunk
-	(*peerpb.CopyChunk)(nil),      // 30: meridian.peer.CopyChunk
-	(*peerpb.CopyReply)(nil),      // 31: meridian.peer.CopyReply
-	(*peerpb.ImportReply)(nil),    // 32: meridian.peer.ImportReply
+	(*CopyBacklog)(nil),           // 6: meridian.lockstate.CopyBacklog
+	(*SessionList)(nil),           // 7: meridian.lockstate.SessionList
+	(*AcquisitionList)(nil),       // 8: meridian.lockstate.AcquisitionList
+	(*Acquisition)(nil),           // 9: meridian.lockstate.Acquisition
+	(*GrantList)(nil),             // 10: meridian.lockstate.GrantList
+	(*Grant)(nil),                 // 11: meridian.lockstate.Grant
+	(*ElectionSetList)(nil),       // 12: meridian.lockstate.ElectionSetList
+	(*ElectionSet)(nil),           // 13: meridian.lockstate.ElectionSet
+	(*TombstoneTrim)(nil),         // 14: meridian.lockstate.TombstoneTrim
+	(*MoveStep)(nil),              // 15: meridian.lockstate.MoveStep
+	(*Record)(nil),                // 16: meridian.lockstate.Record
+	(*InsertedWaiter)(nil),        // 17: meridian.lockstate.InsertedWaiter
+	(*TableHeader)(nil),           // 18: meridian.lockstate.TableHeader
+	(*Header)(nil),                // 19: meridian.lockstate.Header
+	(*TableStart)(nil),            // 20: meridian.lockstate.TableStart
+	(*CopyStart)(nil),             // 21: meridian.lockstate.CopyStart
+	(*Session)(nil),               // 22: meridian.lockstate.Session
+	(*Lock)(nil),                  // 23: meridian.lockstate.Lock
+	(*Hold)(nil),                  // 24: meridian.lockstate.Hold
+	(*Waiter)(nil),                // 25: meridian.lockstate.Waiter
+	(*TableEnd)(nil),              // 26: meridian.lockstate.TableEnd
+	(*peerpb.Batch)(nil),          // 27: meridian.peer.Batch
+	(*v1.Directory)(nil),          // 28: meridian.v1.Directory
+	(*peerpb.DirectoryDelta)(nil), // 29: meridian.peer.DirectoryDelta
+	(*peerpb.ImportChunk)(nil),    // 30: meridian.peer.ImportChunk
+	(*peerpb.CopyChunk)(nil),      // 31: meridian.peer.CopyChunk
+	(*peerpb.CopyReply)(nil),      // 32: meridian.peer.CopyReply
+	(*peerpb.ImportReply)(nil),    // 33: meridian.peer.ImportReply
 }
 var file_internal_regional_lockstate_statepb_state_proto_depIdxs = []int32{
 	3,  // 0: meridian.lockstate.Entry.commands:type_name -> meridian.lockstate.Command
-	26, // 1: meridian.lockstate.Command.batch:type_name -> meridian.peer.Batch
-	27, // 2: meridian.lockstate.Command.apply_view:type_name -> meridian.v1.Directory
-	28, // 3: meridian.lockstate.Command.apply_view_delta:type_name -> meridian.peer.DirectoryDelta
-	6,  // 4: meridian.lockstate.Command.expire:type_name -> meridian.lockstate.SessionList
-	6,  // 5: meridian.lockstate.Command.disconnect:type_name -> meridian.lockstate.SessionList
-	14, // 6: meridian.lockstate.Command.freeze:type_name -> meridian.lockstate.MoveStep
-	29, // 7: meridian.lockstate.Command.import_chunk:type_name -> meridian.peer.ImportChunk
+	27, // 1: meridian.lockstate.Command.batch:type_name -> meridian.peer.Batch
+	28, // 2: meridian.lockstate.Command.apply_view:type_name -> meridian.v1.Directory
+	29, // 3: meridian.lockstate.Command.apply_view_delta:type_name -> meridian.peer.DirectoryDelta
+	7,  // 4: meridian.lockstate.Command.expire:type_name -> meridian.lockstate.SessionList
+	7,  // 5: meridian.lockstate.Command.disconnect:type_name -> meridian.lockstate.SessionList
+	15, // 6: meridian.lockstate.Command.freeze:type_name -> meridian.lockstate.MoveStep
+	30, // 7: meridian.lockstate.Command.import_chunk:type_name -> meridian.peer.ImportChunk
 	0,  // 8: meridian.lockstate.Command.term_event:type_name -> meridian.lockstate.TermEvent
-	14, // 9: meridian.lockstate.Command.ownership_release:type_name -> meridian.lockstate.MoveStep
-	14, // 10: meridian.lockstate.Command.unfreeze:type_name -> meridian.lockstate.MoveStep
-	6,  // 11: meridian.lockstate.Command.set_stale:type_name -> meridian.lockstate.SessionList
-	13, // 12: meridian.lockstate.Command.trim_tombstones:type_name -> meridian.lockstate.TombstoneTrim
-	7,  // 13: meridian.lockstate.Command.suspend:type_name -> meridian.lockstate.AcquisitionList
-	9,  // 14: meridian.lockstate.Command.end_retention:type_name -> meridian.lockstate.GrantList
-	11, // 15: meridian.lockstate.Command.record_election_sets:type_name -> meridian.lockstate.ElectionSetList
-	9,  // 16: meridian.lockstate.Command.set_validity_end:type_name -> meridian.lockstate.GrantList
-	30, // 17: meridian.lockstate.Command.copy_chunk:type_name -> meridian.peer.CopyChunk
+	15, // 9: meridian.lockstate.Command.ownership_release:type_name -> meridian.lockstate.MoveStep
+	15, // 10: meridian.lockstate.Command.unfreeze:type_name -> meridian.lockstate.MoveStep
+	7,  // 11: meridian.lockstate.Command.set_stale:type_name -> meridian.lockstate.SessionList
+	14, // 12: meridian.lockstate.Command.trim_tombstones:type_name -> meridian.lockstate.TombstoneTrim
+	8,  // 13: meridian.lockstate.Command.suspend:type_name -> meridian.lockstate.AcquisitionList
+	10, // 14: meridian.lockstate.Command.end_retention:type_name -> meridian.lockstate.GrantList
+	12, // 15: meridian.lockstate.Command.record_election_sets:type_name -> meridian.lockstate.ElectionSetList
+	10, // 16: meridian.lockstate.Command.set_validity_end:type_name -> meridian.lockstate.GrantList
+	31, // 17: meridian.lockstate.Command.copy_chunk:type_name -> meridian.peer.CopyChunk
 	4,  // 18: meridian.lockstate.Command.acknowledge_copies:type_name -> meridian.lockstate.CopyReplyList
-	31, // 19: meridian.lockstate.CopyReplyList.replies:type_name -> meridian.peer.CopyReply
-	31, // 20: meridian.lockstate.CopyReplyList.stalled_copies:type_name -> meridian.peer.CopyReply
-	8,  // 21: meridian.lockstate.AcquisitionList.acquisitions:type_name -> meridian.lockstate.Acquisition
-	10, // 22: meridian.lockstate.GrantList.grants:type_name -> meridian.lockstate.Grant
-	12, // 23: meridian.lockstate.ElectionSetList.sets:type_name -> meridian.lockstate.ElectionSet
-	18, // 24: meridian.lockstate.Record.header:type_name -> meridian.lockstate.Header
-	19, // 25: meridian.lockstate.Record.table_start:type_name -> meridian.lockstate.TableStart
-	21, // 26: meridian.lockstate.Record.session:type_name -> meridian.lockstate.Session
-	22, // 27: meridian.lockstate.Record.lock:type_name -> meridian.lockstate.Lock
-	24, // 28: meridian.lockstate.Record.waiter:type_name -> meridian.lockstate.Waiter
-	25, // 29: meridian.lockstate.Record.table_end:type_name -> meridian.lockstate.TableEnd
-	17, // 30: meridian.lockstate.Record.table_header:type_name -> meridian.lockstate.TableHeader
-	12, // 31: meridian.lockstate.Record.election_set:type_name -> meridian.lockstate.ElectionSet
-	10, // 32: meridian.lockstate.Record.removed_grant:type_name -> meridian.lockstate.Grant
-	24, // 33: meridian.lockstate.Record.removed_waiter:type_name -> meridian.lockstate.Waiter
-	16, // 34: meridian.lockstate.Record.inserted_waiter:type_name -> meridian.lockstate.InsertedWaiter
-	5,  // 35: meridian.lockstate.Record.uncopied_records:type_name -> meridian.lockstate.UncopiedRecords
-	24, // 36: meridian.lockstate.InsertedWaiter.waiter:type_name -> meridian.lockstate.Waiter
-	27, // 37: meridian.lockstate.Header.view:type_name -> meridian.v1.Directory
-	32, // 38: meridian.lockstate.TableStart.import_progress:type_name -> meridian.peer.ImportReply
-	20, // 39: meridian.lockstate.TableStart.copy:type_name -> meridian.lockstate.CopyStart
-	23, // 40: meridian.lockstate.Lock.hold:type_name -> meridian.lockstate.Hold
-	1,  // 41: meridian.lockstate.Waiter.state:type_name -> meridian.lockstate.AcquisitionState
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	32, // 19: meridian.lockstate.CopyReplyList.replies:type_name -> meridian.peer.CopyReply
+	32, // 20: meridian.lockstate.CopyReplyList.stalled_copies:type_name -> meridian.peer.CopyReply
+	6,  // 21: meridian.lockstate.UncopiedRecords.backlog:type_name -> meridian.lockstate.CopyBacklog
+	31, // 22: meridian.lockstate.UncopiedRecords.chunk:type_name -> meridian.peer.CopyChunk
+	9,  // 23: meridian.lockstate.AcquisitionList.acquisitions:type_name -> meridian.lockstate.Acquisition
+	11, // 24: meridian.lockstate.GrantList.grants:type_name -> meridian.lockstate.Grant
+	13, // 25: meridian.lockstate.ElectionSetList.sets:type_name -> meridian.lockstate.ElectionSet
+	19, // 26: meridian.lockstate.Record.header:type_name -> meridian.lockstate.Header
+	20, // 27: meridian.lockstate.Record.table_start:type_name -> meridian.lockstate.TableStart
+	22, // 28: meridian.lockstate.Record.session:type_name -> meridian.lockstate.Session
+	23, // 29: meridian.lockstate.Record.lock:type_name -> meridian.lockstate.Lock
+	25, // 30: meridian.lockstate.Record.waiter:type_name -> meridian.lockstate.Waiter
+	26, // 31: meridian.lockstate.Record.table_end:type_name -> meridian.lockstate.TableEnd
+	18, // 32: meridian.lockstate.Record.table_header:type_name -> meridian.lockstate.TableHeader
+	13, // 33: meridian.lockstate.Record.election_set:type_name -> meridian.lockstate.ElectionSet
+	11, // 34: meridian.lockstate.Record.removed_grant:type_name -> meridian.lockstate.Grant
+	25, // 35: meridian.lockstate.Record.removed_waiter:type_name -> meridian.lockstate.Waiter
+	17, // 36: meridian.lockstate.Record.inserted_waiter:type_name -> meridian.lockstate.InsertedWaiter
+	5,  // 37: meridian.lockstate.Record.uncopied_records:type_name -> meridian.lockstate.UncopiedRecords
+	25, // 38: meridian.lockstate.InsertedWaiter.waiter:type_name -> meridian.lockstate.Waiter
+	28, // 39: meridian.lockstate.Header.view:type_name -> meridian.v1.Directory
+	33, // 40: meridian.lockstate.TableStart.import_progress:type_name -> meridian.peer.ImportReply
+	21, // 41: meridian.lockstate.TableStart.copy:type_name -> meridian.lockstate.CopyStart
+	24, // 42: meridian.lockstate.Lock.hold:type_name -> meridian.lockstate.Hold
+	1,  // 43: meridian.lockstate.Waiter.state:type_name -> meridian.lockstate.AcquisitionState
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_regional_lockstate_statepb_state_proto_init() }
@@ -3147,14 +3236,14 @@ func file_internal_regional_lockstate_statepb_state_proto_init() {
 		(*Command_AcknowledgeCopies)(nil),
 		(*Command_CreateTables)(nil),
 	}
-	file_internal_regional_lockstate_statepb_state_proto_msgTypes[16].OneofWrappers = []any{}
+	file_internal_regional_lockstate_statepb_state_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_regional_lockstate_statepb_state_proto_rawDesc), len(file_internal_regional_lockstate_statepb_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
