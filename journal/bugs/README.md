@@ -168,6 +168,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A blocked log kept a Java election held](java-blocked-log.md)
 - [A Java close freed locks before their `onEnd` stages had started](java-close-preceded-its-notices.md)
 - [A Java driver exited without a report](java-driver-exited-without-a-report.md)
+- [Java's `onEnd` stages were late below their limit](java-end-stages-started-too-slowly.md)
 - [Timed-out Java acquisitions stayed queued](java-futures-not-withdrawn.md)
 - [Java's interruption of a lost campaign waited for the application's stages](java-interruption-behind-stages.md)
 - [At the thread limit, slow reads delayed Java's other interruptions](java-interruptions-behind-slow-reads.md)

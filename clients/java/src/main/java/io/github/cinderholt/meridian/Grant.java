@@ -28,8 +28,9 @@ public interface Grant extends Lease, AutoCloseable {
 
   /**
    * Returns why the grant ends: {@code LOCK_LOST} just before its deadline, {@code NOT_HELD} after
-   * a release, or {@code CLOSED}. Its stages may block, so each may need a new thread. With
-   * thousands of grants, use {@link #addEndListener}.
+   * a release, or {@code CLOSED}. Its stages may block, so each may need a thread. Beyond 100
+   * pending futures for each second of validity, this call starts that thread. With thousands of
+   * grants, use {@link #addEndListener}.
    *
    * @throws MeridianException with {@code RESOURCE_EXHAUSTED} if the process has more such futures
    *     than can start before the next grant: 1,050 for each second of this grant's full validity

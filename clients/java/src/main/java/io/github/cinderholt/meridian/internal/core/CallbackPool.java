@@ -1,5 +1,6 @@
 package io.github.cinderholt.meridian.internal.core;
 
+import java.util.Collections;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +25,9 @@ final class CallbackPool {
   /** Ends the worker that takes it, unless a client is open. */
   private static final Runnable EXIT = () -> {};
 
+  /** Ends the worker that takes it. */
+  private static final Runnable FORCED_EXIT = () -> {};
+
   private static final AtomicInteger CLIENT_COUNT = new AtomicInteger();
   private static final int MAX_STARTING_WORKERS = 16;
 
@@ -35,6 +39,11 @@ final class CallbackPool {
   private final AtomicInteger idleCount = new AtomicInteger();
 
   private final AtomicBoolean isWorkerReserved = new AtomicBoolean();
+
+  /** This many idle workers outlast their idle timeouts. */
+  private final AtomicInteger spareCount = new AtomicInteger();
+
+  private volatile boolean hasReachedThreadLimit;
 
   private CallbackPool(String threadName) {
     this.threadName = threadName;
@@ -61,22 +70,48 @@ final class CallbackPool {
     startWorker(1);
   }
 
+  /**
+   * Starts workers until {@code minCount} are idle, and keeps them. At the thread limit it ends
+   * them instead, and keeps none from then on, because the application needs those threads.
+   */
+  void keepSpareWorkers(int minCount) {
+    if (minCount <= 0 || hasReachedThreadLimit) {
+      return;
+    }
+    spareCount.accumulateAndGet(minCount, Math::max);
+    for (int count = idleCount.get(); count < minCount; count++) {
+      if (!startWorker(minCount)) {
+        hasReachedThreadLimit = true;
+        spareCount.set(0);
+        tasks.addAll(Collections.nCopies(Math.max(count - MAX_STARTING_WORKERS, 0), FORCED_EXIT));
+        return;
+      }
+    }
+  }
+
+  /** Lets one more worker end at its idle timeout. */
+  void releaseSpareWorker() {
+    spareCount.updateAndGet(count -> Math.max(count - 1, 0));
+  }
+
   private void endIdleWorkers() {
     for (int count = idleCount.get(); count > 0; count--) {
       tasks.add(EXIT);
     }
   }
 
-  /** Starts one worker if fewer than {@code minIdleCount} are idle, and a thread can start. */
-  private void startWorker(int minIdleCount) {
+  /** Starts one worker if fewer than {@code minIdleCount} are idle. Returns false if that fails. */
+  private boolean startWorker(int minIdleCount) {
     if (idleCount.get() < minIdleCount) {
       idleCount.incrementAndGet();
       try {
         Scheduler.createThread(threadName, this::runTasks).start();
       } catch (OutOfMemoryError error) {
         idleCount.decrementAndGet();
+        return false;
       }
     }
+    return true;
   }
 
   private void runTasks() {
@@ -98,14 +133,17 @@ final class CallbackPool {
       do {
         long timeoutMs = CLIENT_COUNT.get() > 0 ? IDLE_TIMEOUT_MS : IDLE_TIMEOUT_WITHOUT_CLIENTS_MS;
         task = tasks.poll(timeoutMs, TimeUnit.MILLISECONDS);
-      } while (task == EXIT
-          ? CLIENT_COUNT.get() > 0
-          : task == null && idleCount.get() == 1 && isWorkerReserved.getAndSet(false));
-      return task == EXIT ? null : task;
+      } while (task == EXIT ? CLIENT_COUNT.get() > 0 : task == null && isIdleWorkerNeeded());
+      return task == EXIT || task == FORCED_EXIT ? null : task;
     } catch (InterruptedException error) {
       return null;
     } finally {
       idleCount.decrementAndGet();
     }
+  }
+
+  private boolean isIdleWorkerNeeded() {
+    int count = idleCount.get();
+    return count <= spareCount.get() || count == 1 && isWorkerReserved.getAndSet(false);
   }
 }

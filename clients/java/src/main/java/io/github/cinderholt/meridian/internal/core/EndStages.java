@@ -6,11 +6,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Reserves time for the {@code onEnd} stages of a process that has thousands. All grants can be
- * lost together, each stage that blocks needs a new thread, and the JVM starts one at a time.
+ * Reserves threads and time for the {@code onEnd} stages of a process that has thousands. All
+ * grants can be lost together, each stage that blocks needs a thread, and the JVM starts one at a
+ * time.
  */
 public final class EndStages {
   private static final double THREAD_START_MS = 0.4;
+
+  /** A start takes up to 2 ms on busy CPUs. This many fit in 0.22 of a validity of one second. */
+  private static final int LATE_STARTS_PER_SECOND = 100;
 
   /** The next grant follows a deadline by 0.22 of the validity. Stages may use this part of it. */
   private static final double UNRESERVED_FRACTION = 0.08;
@@ -35,7 +39,17 @@ public final class EndStages {
   /** Counts {@code notice} until it completes, and returns a future with its result. */
   public static <T> CompletableFuture<T> countNotice(CompletableFuture<T> notice) {
     PENDING_COUNT.incrementAndGet();
-    return notice.whenComplete((value, error) -> PENDING_COUNT.decrementAndGet());
+    return notice.whenComplete(
+        (value, error) -> {
+          PENDING_COUNT.decrementAndGet();
+          CallbackPool.COMPLETIONS.releaseSpareWorker();
+        });
+  }
+
+  /** Starts now the threads of those stages for which a loss may leave no time. */
+  void startThreads() {
+    long lateStartCount = leaseMs * LATE_STARTS_PER_SECOND / 1000;
+    CallbackPool.COMPLETIONS.keepSpareWorkers((int) (PENDING_COUNT.get() - lateStartCount));
   }
 
   /** Throws unless the stage of a further future could start before the next grant. */

@@ -194,6 +194,9 @@ public final class HeldGrant implements Grant, NamespaceSession.Dependent {
     if (!isNoticeCounted) {
       isNoticeCounted = true;
       notice = EndStages.countNotice(notice);
+      if (isValid()) {
+        namespaceSession.endStages.startThreads();
+      }
     }
     unstartedNoticeCount.incrementAndGet();
     return notice.thenApply(this::startNotice).copy(); // A cancellation must not skip that stage.
