@@ -18,7 +18,7 @@ const (
 	// pageCost covers the largest page of a listing, and the scan that fills it.
 	pageCost          = protocol.MaxPageBytes/responseBytesPerCost + scannedRecordCost*protocol.MaxScannedRecords
 	scannedRecordCost = 3
-	// usedIDCost is about a quarter of the work to rewrite a session's largest list of used acquire IDs.
+	// usedIDCost covers a range of used acquire IDs, which snapshots, moves and a secondary's copy repeat.
 	usedIDCost = protocol.MaxAcquireIDRanges
 	// deliveryCost is a gateway's work for one response, besides its bytes.
 	deliveryCost = 64

@@ -374,6 +374,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Two procedures of the runbook could not be completed](runbook-rebuild-and-region-removal.md)
 - [An old request for priority delayed every new holder of an S3 manifest](s3-fence-repeated-an-old-pause.md)
 - [The S3 fence applied an update twice, trusted a replaced manifest, and starved a distant holder](s3-fence-repeated-and-starved-writes.md)
+- [An acquisition with a scattered ID rewrote all of its session's used IDs](scattered-ids-rewrote-all-ranges.md)
 - [Two consecutive moves during an upgrade gave two holders](second-move-during-an-upgrade.md)
 - [Four faults of the secondary under load or a stall](secondary-under-load.md)
 - [One group's load expired the markers of the others](serial-store-loads.md)

@@ -5,7 +5,7 @@ func init() {
 	unitTestMutations = append(unitTestMutations, []mutation{
 		{"delayed-call-of-rejected-release", "regional/legacytable/commands.go", "sequence <= t.GetHold(index).RejectedReleaseSequence", "false"},
 		{"delayed-call-of-release-version", "regional/legacytable/commands.go", "c.Version >= rejectedReleaseVersion", "true"},
-		{"delayed-call-beyond-id-ranges", "regional/lockstore/acquireids.go", "ranges = joinLowestIDRanges(ranges)", ""},
+		{"delayed-call-beyond-id-ranges", "regional/lockstore/acquireids.go", "t.joinNextIDRange(sessionIndex, lowest)", "t.removeIDRange(sessionIndex, lowest)"},
 		{"delayed-call-without-ticket", "gateway/routing/admin.go", "!request.RequestTicket && request.Ticket == 0", "false"},
 		{"delayed-call-after-write-deadline", "regional/gateways.go", "now >= link.writeDeadline", "false"},
 		{"delayed-call-before-write-deadline", "gateway/routing/group.go", " && !g.mayBeAdmitted(batch)", ""},

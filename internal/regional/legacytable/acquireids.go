@@ -25,6 +25,6 @@ func (t *Table) useAcquireID(sessionIndex lockstore.SessionSlot, acquireID uint6
 	if *t.version >= joinedIDRangesVersion {
 		t.RecordUsedID(sessionIndex, acquireID)
 	} else {
-		t.StoreLatestIDRanges(sessionIndex, t.MergeUsedID(sessionIndex, acquireID))
+		t.RecordUsedIDWithEviction(sessionIndex, acquireID)
 	}
 }

@@ -1,82 +1,140 @@
 package lockstore
 
+// A session's used acquire IDs are disjoint, non-adjacent ranges. The sender chooses their number, so a command must
+// not visit all of them. See journal/http-adapter.md for the alternatives.
+
 import (
 	"encoding/binary"
-	"slices"
+	"fmt"
 
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-// IDRangeSize is the size of one range. A session's used acquire IDs are disjoint, non-adjacent ranges, from the least
-// to the most recently recorded. A range is its first and its last ID, as
-// little-endian uint64s. See journal/http-adapter.md for the alternatives.
+// IDRangeSize is the size of one encoded range: its first and its last ID, as little-endian uint64s.
 const IDRangeSize = 16
+
+// IsUsedID reports whether a single-use command of the session has used acquireID.
+func (t *Store) IsUsedID(sessionIndex SessionSlot, acquireID uint64) bool {
+	index := t.findIDRange(t.Sessions.Get(sessionIndex).usedIDRoot, acquireID)
+	return index != 0 && t.idRanges.Get(index).first <= acquireID
+}
+
+// RecordUsedID marks acquireID, which is positive, as used. Beyond protocol.MaxAcquireIDRanges it also marks
+// the IDs between the two lowest ranges, which a counter has passed.
+func (t *Store) RecordUsedID(sessionIndex SessionSlot, acquireID uint64) {
+	if t.mergeUsedID(sessionIndex, acquireID) > protocol.MaxAcquireIDRanges {
+		lowest := t.findIDRange(t.Sessions.Get(sessionIndex).usedIDRoot, 0)
+		t.joinNextIDRange(sessionIndex, lowest)
+	}
+}
+
+// RecordUsedIDWithEviction is RecordUsedID, but removes the least recent range beyond protocol.MaxAcquireIDRanges.
+func (t *Store) RecordUsedIDWithEviction(sessionIndex SessionSlot, acquireID uint64) {
+	if t.mergeUsedID(sessionIndex, acquireID) > protocol.MaxAcquireIDRanges {
+		t.removeIDRange(sessionIndex, t.Sessions.Get(sessionIndex).UsedAcquireIDs)
+	}
+}
+
+// mergeUsedID makes the range of acquireID the most recent.
+func (t *Store) mergeUsedID(sessionIndex SessionSlot, acquireID uint64) (rangeCount uint32) {
+	session := t.Sessions.Edit(sessionIndex)
+	index := t.findIDRange(session.usedIDRoot, acquireID-1)
+	if index == 0 || t.idRanges.Get(index).first-1 > acquireID {
+		t.appendIDRange(sessionIndex, acquireID, acquireID)
+		return session.usedIDRangeCount
+	}
+	if t.idRanges.Get(index).last < acquireID {
+		if next := t.findIDRange(session.usedIDRoot, acquireID); next != 0 && t.idRanges.Get(next).first-1 == acquireID {
+			index = t.joinNextIDRange(sessionIndex, index)
+		}
+	}
+	record := t.idRanges.Edit(index)
+	record.first, record.last = min(record.first, acquireID), max(record.last, acquireID)
+	t.idRangeList.Remove(&session.UsedAcquireIDs, index)
+	t.idRangeList.PushBack(&session.UsedAcquireIDs, index)
+	return session.usedIDRangeCount
+}
+
+// joinNextIDRange extends the next higher range, which it returns, over the one at index.
+func (t *Store) joinNextIDRange(sessionIndex SessionSlot, index idRangeSlot) idRangeSlot {
+	joined := *t.idRanges.Get(index)
+	t.removeIDRange(sessionIndex, index)
+	next := t.findIDRange(t.Sessions.Get(sessionIndex).usedIDRoot, joined.last)
+	t.idRanges.Edit(next).first = joined.first
+	return next
+}
+
+func (t *Store) appendIDRange(sessionIndex SessionSlot, first, last uint64) {
+	index, record := t.idRanges.Allocate()
+	record.first, record.last = first, last
+	session := t.Sessions.Edit(sessionIndex)
+	t.insertIntoIDTree(&session.usedIDRoot, index)
+	t.idRangeList.PushBack(&session.UsedAcquireIDs, index)
+	session.usedIDRangeCount++
+	t.addSize(sessionIndex, IDRangeSize)
+}
+
+func (t *Store) removeIDRange(sessionIndex SessionSlot, index idRangeSlot) {
+	session := t.Sessions.Edit(sessionIndex)
+	t.removeFromIDTree(&session.usedIDRoot, index)
+	t.idRangeList.Remove(&session.UsedAcquireIDs, index)
+	t.idRanges.Free(index)
+	session.usedIDRangeCount--
+	t.addSize(sessionIndex, -IDRangeSize)
+}
+
+func (t *Store) clearUsedIDs(sessionIndex SessionSlot) {
+	session := t.Sessions.Edit(sessionIndex)
+	for range session.usedIDRangeCount {
+		index := session.UsedAcquireIDs
+		session.UsedAcquireIDs = t.idRanges.Get(index).links.Next
+		t.idRanges.Free(index)
+	}
+	t.addSize(sessionIndex, -int(session.usedIDRangeCount)*IDRangeSize)
+	session.UsedAcquireIDs, session.usedIDRoot, session.usedIDRangeCount = 0, 0, 0
+}
+
+// ReadUsedIDs returns the session's encoded ranges.
+func (t *Store) ReadUsedIDs(sessionIndex SessionSlot) []byte {
+	return appendUsedIDs(nil, t.idRanges.Pages, t.Sessions.Get(sessionIndex))
+}
+
+// appendUsedIDs encodes the session's ranges from the least to the most recently recorded.
+func appendUsedIDs(buffer []byte, ranges Pages[idRange], session *Session) []byte {
+	index := session.UsedAcquireIDs
+	for range session.usedIDRangeCount {
+		record := ranges.Get(index)
+		buffer = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, record.first), record.last)
+		index = record.links.Next
+	}
+	return buffer
+}
 
 func decodeIDRange(data []byte) (first, last uint64) {
 	return binary.LittleEndian.Uint64(data), binary.LittleEndian.Uint64(data[IDRangeSize/2:])
 }
 
-// ReadUsedIDs returns bytes that the next call overwrites.
-func (t *Store) ReadUsedIDs(sessionIndex SessionSlot) []byte {
-	t.idRangeBuffer = AppendBytes(t.idRangeBuffer[:0], t.Cells.Pages, t.Sessions.Get(sessionIndex).UsedAcquireIDs)
-	return t.idRangeBuffer
-}
-
-func (t *Store) storeUsedIDs(sessionIndex SessionSlot, ranges []byte) {
-	t.ReplaceSessionBytes(sessionIndex, &t.Sessions.Edit(sessionIndex).UsedAcquireIDs, ranges)
-}
-
-// IsUsedID reports whether a single-use command of the session has used acquireID.
-func (t *Store) IsUsedID(sessionIndex SessionSlot, acquireID uint64) bool {
-	for ranges := t.ReadUsedIDs(sessionIndex); len(ranges) > 0; ranges = ranges[IDRangeSize:] {
-		if first, last := decodeIDRange(ranges); acquireID-first <= last-first {
-			return true
+// loadUsedIDs replaces the session's ranges. It keeps the records of those that an update of a copy repeats.
+func (t *Store) loadUsedIDs(sessionIndex SessionSlot, encoded []byte) error {
+	session := t.Sessions.Edit(sessionIndex)
+	next := session.UsedAcquireIDs
+	for range session.usedIDRangeCount {
+		index, record := next, t.idRanges.Edit(next)
+		next = record.links.Next
+		if len(encoded) > 0 {
+			if first, last := decodeIDRange(encoded); last == record.last {
+				record.first, encoded = first, encoded[IDRangeSize:]
+				continue
+			}
 		}
+		t.removeIDRange(sessionIndex, index)
 	}
-	return false
-}
-
-// RecordUsedID marks AcquireID, which is positive, as used. Beyond protocol.MaxAcquireIDRanges it joins two ranges.
-func (t *Store) RecordUsedID(sessionIndex SessionSlot, acquireID uint64) {
-	ranges := t.MergeUsedID(sessionIndex, acquireID)
-	if len(ranges) > protocol.MaxAcquireIDRanges*IDRangeSize {
-		ranges = joinLowestIDRanges(ranges)
-	}
-	t.StoreLatestIDRanges(sessionIndex, ranges)
-}
-
-// MergeUsedID returns the session's ranges, with that of AcquireID as the most recent.
-func (t *Store) MergeUsedID(sessionIndex SessionSlot, acquireID uint64) []byte {
-	ranges, mergedFirst, mergedLast := t.ReadUsedIDs(sessionIndex), acquireID, acquireID
-	for offset := len(ranges) - IDRangeSize; offset >= 0; offset -= IDRangeSize {
-		if first, last := decodeIDRange(ranges[offset:]); max(first, acquireID)-1 <= min(last, acquireID) {
-			mergedFirst, mergedLast = min(mergedFirst, first), max(mergedLast, last)
-			ranges = append(ranges[:offset], ranges[offset+IDRangeSize:]...)
+	for ; len(encoded) > 0; encoded = encoded[IDRangeSize:] {
+		first, last := decodeIDRange(encoded)
+		if next := t.findIDRange(session.usedIDRoot, first); first == 0 || first > last || next != 0 && t.idRanges.Get(next).first <= last {
+			return fmt.Errorf("the range %d to %d in used_acquire_ids of session %016x must be positive, ascending and disjoint from the others", first, last, session.ID)
 		}
+		t.appendIDRange(sessionIndex, first, last)
 	}
-	t.idRangeBuffer = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(ranges, mergedFirst), mergedLast)
-	return t.idRangeBuffer
-}
-
-// StoreLatestIDRanges stores the last protocol.MaxAcquireIDRanges of ranges.
-func (t *Store) StoreLatestIDRanges(sessionIndex SessionSlot, ranges []byte) {
-	t.storeUsedIDs(sessionIndex, ranges[max(0, len(ranges)-protocol.MaxAcquireIDRanges*IDRangeSize):])
-}
-
-// joinLowestIDRanges marks the IDs between the two lowest ranges as used. A counter has passed them.
-func joinLowestIDRanges(ranges []byte) []byte {
-	offset := findLowestIDRange(ranges)
-	first, _ := decodeIDRange(ranges[offset:])
-	ranges = slices.Delete(ranges, offset, offset+IDRangeSize)
-	binary.LittleEndian.PutUint64(ranges[findLowestIDRange(ranges):], first)
-	return ranges
-}
-
-func findLowestIDRange(ranges []byte) (lowestOffset int) {
-	for offset := IDRangeSize; offset < len(ranges); offset += IDRangeSize {
-		if binary.LittleEndian.Uint64(ranges[offset:]) < binary.LittleEndian.Uint64(ranges[lowestOffset:]) {
-			lowestOffset = offset
-		}
-	}
-	return lowestOffset
+	return nil
 }

@@ -62,7 +62,7 @@ func (t *Store) EncodeChanges(changed *ChangedRecords, maxSize int) []byte {
 	// The table cannot change during this call, so its pages need no copy-on-write.
 	e := &TableEncoder{base: &TableCapture{}, localRegion: t.Region, omitsWaiters: changed.CopiesEachWaiter, capture: &TableCapture{
 		header: t.TableHeader, gateways: t.Gateways, holds: t.Holds.Pages,
-		sessions: t.Sessions.Pages, locks: t.Locks.Pages, waiters: t.Waiters.Pages, cells: t.Cells.Pages,
+		sessions: t.Sessions.Pages, locks: t.Locks.Pages, waiters: t.Waiters.Pages, cells: t.Cells.Pages, idRanges: t.idRanges.Pages,
 	}}
 	var data bytes.Buffer
 	writer := &RecordWriter{Destination: &data}

@@ -129,10 +129,9 @@ func (t *Store) loadSession(encoded *statepb.Session) error {
 	record.IsUnresponsive, record.HasHandle, record.IsClosed = encoded.Unresponsive, encoded.HasHandle, encoded.Closed
 	record.IsStale, record.FirstTentativeToken = encoded.Stale, protocol.Token(encoded.FirstTentativeToken)
 	record.MissedLockChecksum, record.PromotedAcquireID = encoded.MissedLockChecksum, encoded.PromotedAcquireId
-	t.storeUsedIDs(index, encoded.UsedAcquireIds)
 	t.ReplaceSessionBytes(index, &record.SkippedTurns, encoded.SkippedTurns)
 	t.ReplaceSessionBytes(index, &record.IdentityName, encoded.IdentityName)
-	return nil
+	return t.loadUsedIDs(index, encoded.UsedAcquireIds)
 }
 
 // loadLock gets mayHaveWaiters in a copy, whose unchanged waiters stay.

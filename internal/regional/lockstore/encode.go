@@ -57,6 +57,7 @@ type TableCapture struct {
 	locks                             Pages[Lock]
 	waiters                           Pages[Waiter]
 	cells                             Pages[cell]
+	idRanges                          Pages[idRange]
 	urgentSessions, remainingSessions []SessionSlot
 	tombstones                        tombstoneList
 }
@@ -65,7 +66,7 @@ type TableCapture struct {
 func (t *Store) Capture() *TableCapture {
 	return &TableCapture{
 		*t.electionSets.Copy(), t.TableHeader, t.Gateways, t.Holds.capture(),
-		t.Revision, t.Sessions.capture(), t.Locks.capture(), t.Waiters.capture(), t.Cells.capture(),
+		t.Revision, t.Sessions.capture(), t.Locks.capture(), t.Waiters.capture(), t.Cells.capture(), t.idRanges.capture(),
 		slices.Clone(t.UrgentSessions), slices.Clone(t.RemainingSessions), t.Tombstones.tombstoneList,
 	}
 }

@@ -11,6 +11,7 @@ func (t *Store) ReleaseEmptyPages() {
 		return
 	}
 	t.Sessions, t.Locks, t.Waiters, t.Holds, t.Cells = slab[Session]{}, slab[Lock]{}, slab[Waiter]{}, slab[Hold]{}, slab[cell]{}
+	t.idRanges = slab[idRange]{}
 	t.SessionIndex, t.LockIndex, t.waiterIndex = hashIndex[Session]{}, hashIndex[Lock]{}, hashIndex[Waiter]{}
 	t.LikelySession, t.LikelyLock, t.siblings = 0, 0, nil
 }

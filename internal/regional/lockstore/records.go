@@ -48,8 +48,10 @@ type Session struct {
 	Region protocol.RegionID
 	Label  CellSlot
 	// IdentityName is 0, or the name whose hash is Identity.
-	IdentityName   CellSlot
-	UsedAcquireIDs CellSlot
+	IdentityName CellSlot
+	// UsedAcquireIDs is the list of the ranges in the tree at usedIDRoot.
+	UsedAcquireIDs, usedIDRoot idRangeSlot
+	usedIDRangeCount           uint32
 	// UrgentLocks are released before OtherLocks once the session has ended.
 	UrgentLocks, OtherLocks LockSlot
 	Waiters                 WaiterSlot

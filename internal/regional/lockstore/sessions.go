@@ -41,7 +41,7 @@ func (t *Store) CreateSession(id uint64, identity protocol.IdentityID, label str
 // DeleteSession requires that the session has no locks and no waiters.
 func (t *Store) DeleteSession(index SessionSlot) {
 	t.ReportSessionChange(index)
-	t.storeUsedIDs(index, nil)
+	t.clearUsedIDs(index)
 	t.ReplaceSessionBytes(index, &t.Sessions.Edit(index).SkippedTurns, nil)
 	t.ReplaceSessionBytes(index, &t.Sessions.Edit(index).IdentityName, nil)
 	record := t.Sessions.Get(index)

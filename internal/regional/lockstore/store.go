@@ -28,6 +28,7 @@ type Store struct {
 	Locks        slab[Lock]
 	Waiters      slab[Waiter]
 	Cells        slab[cell]
+	idRanges     slab[idRange]
 	SessionIndex hashIndex[Session]
 	LockIndex    hashIndex[Lock]
 	waiterIndex  hashIndex[Waiter]
@@ -49,10 +50,11 @@ type Store struct {
 	SizesByIdentity IdentitySizes
 	Capacity        *GroupCapacity
 
-	holderList                             listEditor[Lock]
-	QueueList, sessionWaiterList           listEditor[Waiter]
-	lockVersion                            uint32
-	nameBuffer, idRangeBuffer, labelBuffer []byte
+	holderList                   listEditor[Lock]
+	QueueList, sessionWaiterList listEditor[Waiter]
+	idRangeList                  listEditor[idRange]
+	lockVersion                  uint32
+	nameBuffer, labelBuffer      []byte
 	// OnLockChange is called when the holder or the value of a lock changes.
 	OnLockChange func(LockSlot)
 	OnSessionEnd func(SessionSlot)
@@ -70,6 +72,7 @@ func New() *Store {
 	t.holderList = func(index LockSlot) *Links[Lock] { return &t.Locks.Edit(index).HolderLinks }
 	t.QueueList = func(index WaiterSlot) *Links[Waiter] { return &t.Waiters.Edit(index).QueueLinks }
 	t.sessionWaiterList = func(index WaiterSlot) *Links[Waiter] { return &t.Waiters.Edit(index).sessionLinks }
+	t.idRangeList = func(index idRangeSlot) *Links[idRange] { return &t.idRanges.Edit(index).links }
 	return t
 }
 

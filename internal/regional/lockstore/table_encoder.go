@@ -122,7 +122,7 @@ func (e *TableEncoder) writeSession(writer *RecordWriter, index int) {
 		Stale: record.IsStale, FirstTentativeToken: int64(record.FirstTentativeToken),
 		MissedLockChecksum: record.MissedLockChecksum, PromotedAcquireId: record.PromotedAcquireID,
 		HasHandle: record.HasHandle, Closed: record.IsClosed, RegionId: uint32(record.Region),
-		UsedAcquireIds: AppendBytes(e.session.UsedAcquireIds[:0], cells, record.UsedAcquireIDs),
+		UsedAcquireIds: appendUsedIDs(e.session.UsedAcquireIds[:0], e.capture.idRanges, record),
 		SkippedTurns:   AppendBytes(e.session.SkippedTurns[:0], cells, record.SkippedTurns),
 		IdentityName:   AppendBytes(e.session.IdentityName[:0], cells, record.IdentityName),
 	}
