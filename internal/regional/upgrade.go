@@ -29,7 +29,7 @@ func (r *Replica) tickUpgrade(now clock.Instant) {
 // it receives FinishUpgrade. The global log follows the groups, so it keeps its format too.
 func (r *Replica) RequireManualUpgrade() { r.isUpgradeManual = true }
 
-// oldestPeerVersion is the format version of the oldest release that can be a peer.
+// oldestPeerVersion is the format version of the oldest log that a peer of the previous release keeps in a manual upgrade.
 const oldestPeerVersion = 5
 
 // defersUpgrade is false where no downgrade is possible anyway.

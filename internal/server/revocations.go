@@ -31,8 +31,7 @@ func (s *Server) announceRevocations() {
 	}
 }
 
-// receiveRevocations takes an announcement or a handshake. A peer of release 0.6.0 has no list in its handshake,
-// and announces none that is empty. Waiting for its next announcement would lose locks in a rolling upgrade.
+// receiveRevocations takes an announcement or a handshake.
 func (s *Server) receiveRevocations(sender string, ids []string) {
 	addedIDs, err := s.credentials.AddRevocations(ids)
 	if len(addedIDs) > 0 {

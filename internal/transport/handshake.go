@@ -58,7 +58,7 @@ func (t *Transport) openStream(socket net.Conn, l *link) (*stream, error) {
 	}
 	err := t.sendHello(stream, request)
 	if err == nil {
-		err = t.checkRelease(p, stream.peerProcessID)
+		err = p.checkRelease(stream.peerProcessID)
 	}
 	if err != nil {
 		stream.close()
@@ -72,17 +72,13 @@ type peerRejection string
 
 func (r peerRejection) Error() string { return fmt.Sprintf("rejected by the peer: %#q", string(r)) }
 
+// sendHello sends request, as JSON, and reads its answer.
 func (t *Transport) sendHello(stream *stream, request hello) error {
-	return t.exchangeHello(stream, request.To, request)
-}
-
-// exchangeHello sends request, as JSON, to the node called to, and reads its answer.
-func (t *Transport) exchangeHello(stream *stream, to string, request any) error {
 	if err := stream.socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return err
 	}
 	if t.credentials != nil {
-		if err := stream.startTLS(tls.Client, t.credentials.DialConfig(to), t.credentials); err != nil {
+		if err := stream.startTLS(tls.Client, t.credentials.DialConfig(request.To), t.credentials); err != nil {
 			return err
 		}
 	}
@@ -100,14 +96,12 @@ func (t *Transport) exchangeHello(stream *stream, to string, request any) error 
 	}
 	stream.roundTrip = min(time.Since(sentAt), maxHealthyRoundTrip)
 	id, isAccepted := strings.CutPrefix(string(reason), processIDPrefix)
-	if len(reason) == 0 {
-		return fmt.Errorf(obsoletePeerFormat, to)
-	} else if !isAccepted {
+	if !isAccepted && len(reason) > 0 { // An obsolete release accepts with an empty frame, and checkRelease rejects it.
 		return peerRejection(reason)
 	}
 	id, hasList := strings.CutSuffix(id, revocationsSuffix)
 	stream.peerProcessID = id
-	if err := t.exchangeRevocations(stream, to, hasList, false); err != nil {
+	if err := t.exchangeRevocations(stream, request.To, hasList, false); err != nil {
 		return err
 	}
 	return stream.socket.SetDeadline(time.Time{})
@@ -164,14 +158,12 @@ func (t *Transport) readHello(stream *stream) (*peer, hello, error) {
 		err = fmt.Errorf("the peer_address of node %.80q leads to node %q", request.To, t.name)
 	case sender == nil:
 		err = fmt.Errorf("node %.80q is not a peer in the configuration of node %q", request.From, t.name)
-	case request.ProcessID == "":
-		err = fmt.Errorf(obsoletePeerFormat, request.From)
 	case request.Lane < 0 || request.Lane >= laneCount:
 		err = fmt.Errorf("lane (%d) is unknown", request.Lane)
 	case request.IsHistoryQuery:
 		err = t.answerHistoryQuery()
-	case !request.IsGatewayOnly: // No release before 0.6.0 sets it.
-		err = t.checkRelease(sender, request.ProcessID)
+	default:
+		err = sender.checkRelease(request.ProcessID)
 	}
 	return sender, request, err
 }

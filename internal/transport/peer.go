@@ -31,7 +31,8 @@ type peer struct {
 	links  [laneCount]*link
 	// listeningProcessID is the string that identifies the process last reached at address.
 	listeningProcessID atomic.Value
-	releaseProbe       releaseProbe
+	// isObsolete is the verdict of checkRelease. It also stops the messages that other nodes relay for the peer.
+	isObsolete atomic.Bool
 	// copier and spares are nil for a peer in the local region, which has no sessions either.
 	copier   *copier
 	spares   *spareLinks

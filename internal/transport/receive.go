@@ -99,7 +99,7 @@ func (c *connection) dispatchMessage(kind messageKind, envelope *peerpb.Envelope
 }
 
 func (t *Transport) deliverEnvelope(origin *peer, envelope *peerpb.Envelope) {
-	if origin.releaseProbe.isObsolete.Load() {
+	if origin.isObsolete.Load() {
 		return
 	}
 	// Actors retain node names, which must not retain the frame.

@@ -1,65 +1,42 @@
 package transport
 
 import (
-	"encoding/json"
 	"log/slog"
 	"net"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/platform/pki"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
-// The fields of a hello that decide how each release answers a probe.
-type (
-	helloOfRelease5 struct {
-		Lane peerpb.Lane `json:"lane"`
-	}
-	helloOfRelease6 struct {
-		helloOfRelease5
-		IsGatewayOnly bool `json:"gateway_only"`
-	}
-)
-
-func (h helloOfRelease5) getLane() peerpb.Lane { return h.Lane }
-
-// serveEarlierRelease answers each hello as a release whose hello is a T, and counts its rejections.
-func serveEarlierRelease[T interface{ getLane() peerpb.Lane }](t *testing.T, listener net.Listener, rejectionCount *atomic.Int32) {
+func acceptEveryHello(t *testing.T, listener net.Listener, answer string) {
 	for {
 		socket, err := listener.Accept()
 		if err != nil {
 			return
 		}
-		var request T
-		stream, answer := newStream(t.Context(), socket), processIDPrefix+"EARLIER"
-		if payload, err := readFirstFrame(stream); err != nil {
-			continue
-		} else if err := json.Unmarshal(payload, &request); err != nil {
-			answer = "decode hello: " + err.Error()
-		} else if request.getLane() < 0 {
-			answer = "lane (-1) is unknown"
+		stream := newStream(t.Context(), socket)
+		if _, err := readFirstFrame(stream); err == nil {
+			_ = writeFirstFrame(stream, []byte(answer)) // The dialler reports a failure.
 		}
-		if answer[:1] != processIDPrefix {
-			rejectionCount.Add(1)
-		}
-		_ = writeFirstFrame(stream, []byte(answer)) // The dialler reports a failure.
 	}
 }
 
-func TestHandshakeNeedsRelease6(t *testing.T) {
+func TestHandshakeNeedsRelease7(t *testing.T) {
 	t.Parallel()
-	for release, serve := range map[string]func(*testing.T, net.Listener, *atomic.Int32){
-		"0.5.0": serveEarlierRelease[helloOfRelease5], "0.6.0": serveEarlierRelease[helloOfRelease6],
-	} {
+	for release, processID := range map[string]string{"without process IDs": "", "0.6.0": "EARLIER", "0.7.0": "0.7.PREVIOUS"} {
 		t.Run(release, func(t *testing.T) {
 			listener, err := net.Listen("tcp", "127.0.0.1:0")
 			require.NoError(t, err)
 			defer listener.Close()
-			var probeCount atomic.Int32
-			go serve(t, listener, &probeCount)
+			answer := processID
+			if processID != "" {
+				answer = processIDPrefix + processID
+			}
+			go acceptEveryHello(t, listener, answer)
 			isDelivered := false
 			local, err := Start(Options{
 				Node: "a1", Deliver: func(*peerpb.Envelope) { isDelivered = true }, Logger: slog.New(slog.DiscardHandler),
@@ -70,23 +47,33 @@ func TestHandshakeNeedsRelease6(t *testing.T) {
 			require.NoError(t, err)
 			defer local.Close()
 
-			socket, err := net.Dial("tcp", local.listener.Addr().String())
+			socket, err := net.Dial("tcp", listener.Addr().String())
 			require.NoError(t, err)
-			incomingError := new(Transport).sendHello(newStream(t.Context(), socket),
-				hello{Cluster: "test", From: "a2", To: "a1", ProcessID: "EARLIER"})
-			socket, err = net.Dial("tcp", listener.Addr().String())
-			require.NoError(t, err)
-			_, outgoingError := local.openStream(socket, local.findPeer("a2").links[dataLane])
-			for _, err := range []error{incomingError, outgoingError} {
-				if release == "0.5.0" {
-					require.ErrorContains(t, err, `node "a2" runs a release before 0.6.0`)
-				} else {
+			_, err = local.openStream(socket, local.findPeer("a2").links[dataLane])
+			results := []error{err}
+			for _, isGatewayOnly := range []bool{false, true} {
+				socket, err := net.Dial("tcp", local.listener.Addr().String())
+				require.NoError(t, err)
+				results = append(results, new(Transport).sendHello(newStream(t.Context(), socket),
+					hello{Cluster: "test", From: "a2", To: "a1", ProcessID: processID, IsGatewayOnly: isGatewayOnly}))
+			}
+			for _, err := range results {
+				if release == "0.7.0" {
 					require.NoError(t, err)
+				} else {
+					require.ErrorContains(t, err, `node "a2" runs a release before 0.7.0`)
 				}
 			}
-			require.EqualValues(t, 1, probeCount.Load())
 			local.deliverEnvelope(local.findPeer("a2"), &peerpb.Envelope{}) // As if another node had relayed it.
-			require.Equal(t, release == "0.6.0", isDelivered)
+			require.Equal(t, release == "0.7.0", isDelivered)
 		})
 	}
+}
+
+// A starting node admits clients once each peer's list has been reported.
+func TestHandshakeWithoutRevocationsAdmitsNoClient(t *testing.T) {
+	local := &Transport{credentials: &pki.Credentials{}, reportRevocations: func(peer string, ids []string) {
+		t.Errorf("the handshake of %s is reported as a list of %d revocations", peer, len(ids))
+	}}
+	require.NoError(t, local.exchangeRevocations(nil, "release-0.6.0", false, true))
 }

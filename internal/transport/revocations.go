@@ -40,14 +40,11 @@ func (t *Transport) readRevocations(stream *stream, peer string) error {
 	return nil
 }
 
-// exchangeRevocations ends a handshake. hasList is false for a peer of release 0.6.0, which sends none.
+// exchangeRevocations ends a handshake. hasList is false for a peer of an obsolete release, which checkRelease rejects.
 // The acceptor writes first, so the exchange adds no round trip, and two large lists cannot block each other.
 func (t *Transport) exchangeRevocations(stream *stream, peer string, hasList, isAcceptor bool) error {
 	switch {
-	case !t.exchangesRevocations():
-		return nil
-	case !hasList:
-		t.reportRevocations(peer, nil)
+	case !t.exchangesRevocations() || !hasList:
 		return nil
 	case isAcceptor:
 		if err := t.writeRevocations(stream); err != nil {

@@ -80,7 +80,7 @@ func TestDiallerThatDoesNotShareGetsOnlyEmptyFrames(t *testing.T) {
 	socket, err := net.Dial("tcp", dialler.findPeer("a2").address)
 	require.NoError(t, err)
 	stream := newStream(t.Context(), socket)
-	require.NoError(t, dialler.sendHello(stream, hello{Cluster: "test", From: "a1", To: "a2", Lane: dataLane, ProcessID: "first"}))
+	require.NoError(t, dialler.sendHello(stream, hello{Cluster: "test", From: "a1", To: "a2", Lane: dataLane, ProcessID: releasePrefix + "first"}))
 	require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
 	for range 2 {
 		require.NoError(t, stream.writeAll(protocol.AppendFrame(nil, nil)))
@@ -97,7 +97,7 @@ func TestSecondProcessWithANodeNameReceivesNoMessage(t *testing.T) {
 	socket, err := net.Dial("tcp", nodes[0].findPeer("a2").address)
 	require.NoError(t, err)
 	stream := newStream(t.Context(), socket)
-	require.NoError(t, nodes[0].sendHello(stream, hello{Cluster: "test", From: "a1", To: "a2", Lane: dataLane, IsShared: true, ProcessID: "second"}))
+	require.NoError(t, nodes[0].sendHello(stream, hello{Cluster: "test", From: "a1", To: "a2", Lane: dataLane, IsShared: true, ProcessID: releasePrefix + "second"}))
 	require.NoError(t, stream.writeAll(protocol.AppendFrame(nil, nil)))
 	_, err = stream.frames.ReadFrame()
 	require.NoError(t, err)
@@ -110,5 +110,5 @@ func TestPeerOfAnObsoleteReleaseIsRejected(t *testing.T) {
 	socket, err := net.Dial("tcp", dialler.findPeer("a2").address)
 	require.NoError(t, err)
 	err = dialler.sendHello(newStream(t.Context(), socket), hello{Cluster: "test", From: "a1", To: "a2"})
-	require.ErrorContains(t, err, "a release before 0.6.0")
+	require.ErrorContains(t, err, "a release before 0.7.0")
 }

@@ -56,7 +56,7 @@ type Options struct {
 	// rejected because Config omits it. It is called like Deliver.
 	ReportUnlistedNode func(node string)
 	// ReportRevocations, if set, receives a peer's revocation list in each TLS handshake, before any envelope of
-	// that connection. It is empty for a peer of release 0.6.0. It is called like Deliver.
+	// that connection. It is called like Deliver.
 	ReportRevocations func(peer string, ids []string)
 	// ReportDialFailure, if set, receives the peer of each failed connection attempt. It must not block or use the transport.
 	ReportDialFailure func(peer string)

@@ -131,6 +131,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Groups on the same machines blocked each other's succession](groups-blocked-each-others-succession.md)
 - [The gRPC fence ignored streams, and blamed callers for their handlers' errors](grpc-fence-streams-and-handler-errors.md)
 - [An HTTP Acquire was answered CANCELED, and took the lock](half-closed-call-reported-canceled.md)
+- [Beside release 0.6.0, a restarted node accepted a revoked certificate](handshake-of-0-6-0-counted-as-a-revocation-list.md)
 - [The Helm chart stopped a second server, and rejected a large backup](helm-rollout-with-a-pod-down.md)
 - [One history's reader or secondary failed the others](histories-affected-their-neighbors.md)
 - [A history accepted another cluster's cursor, and times in the future](history-answered-foreign-queries.md)

@@ -25,7 +25,7 @@ func (c *testCluster) newHTTPService(target string) meridianv1connect.LockServic
 
 // The move's source is cut off before it learns of the transfer.
 func TestPreviousGatewayRenewsNoClosedSessionAfterAMove(t *testing.T) {
-	previousBinary := clustertest.BuildRelease(t, clustertest.OldestPeerRelease) // Before t.Parallel, so that the build starves no cluster.
+	previousBinary := clustertest.BuildRelease(t, clustertest.PreviousRelease) // Before t.Parallel, so that the build starves no cluster.
 	regions, installedBinary := []string{usEast, euCentral}, filepath.Join(t.TempDir(), "meridian")
 	reserveNodes(t, len(regions))
 	require.NoError(t, os.Symlink(meridianBinary, installedBinary))

@@ -105,7 +105,7 @@ func testDeleteAndCreate(t *testing.T, c *testCluster) {
 // Each round acquires a lock later in a deletion, until one is too late to abort it.
 func TestPreviousCommandLineReportsAnAbortedDeletion(t *testing.T) {
 	const linkDelay = 300 * time.Millisecond
-	binary := clustertest.BuildRelease(t, clustertest.OldestPeerRelease) // Before t.Parallel, so that the build starves no cluster.
+	binary := clustertest.BuildRelease(t, clustertest.ObsoleteRelease) // Before t.Parallel, so that the build starves no cluster.
 	c := startCluster(t, devcluster.Options{Regions: []string{usEast, euCentral}})
 	session := c.newSession(euCentral)
 	require.NoError(t, c.Slow(euCentral, "", wanproxy.Conditions{Delay: linkDelay}))

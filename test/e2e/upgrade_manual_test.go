@@ -19,15 +19,7 @@ import (
 )
 
 func TestManualUpgradeIsReversibleUntilItIsFinished(t *testing.T) {
-	checkManualUpgrade(t, clustertest.PreviousRelease)
-}
-
-func TestManualUpgradeFromTheOldestPeerIsReversible(t *testing.T) {
-	checkManualUpgrade(t, clustertest.OldestPeerRelease)
-}
-
-func checkManualUpgrade(t *testing.T, release string) {
-	const failedPreconditionExitCode = 73
+	const release, failedPreconditionExitCode = clustertest.PreviousRelease, 73
 	previousBinary := clustertest.BuildRelease(t, release)
 	installedBinary := filepath.Join(t.TempDir(), "meridian")
 	reserveNodes(t, 1)

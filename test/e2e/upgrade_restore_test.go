@@ -20,7 +20,7 @@ func TestNewGlobalLogWaitsForTheUpgradeOfARunningGroup(t *testing.T) {
 	t.Parallel()
 	acquireNodeCapacity(t, 1) // As in startClusterFirst.
 	installedBinary := filepath.Join(t.TempDir(), "meridian")
-	require.NoError(t, os.Symlink(clustertest.BuildRelease(t, clustertest.OldestPeerRelease), installedBinary))
+	require.NoError(t, os.Symlink(clustertest.BuildRelease(t, clustertest.PreviousRelease), installedBinary))
 	cluster, err := devcluster.Start(t.Context(), devcluster.Options{
 		Binary: installedBinary, DataDirectory: createDataDirectory(t), Regions: oneRegion, SeparateGateways: 1, Timing: lowDriftTiming,
 		EditConfig: omitLaterSettings,
@@ -45,7 +45,7 @@ func TestNewGlobalLogWaitsForTheUpgradeOfARunningGroup(t *testing.T) {
 	ctx, cancel := context.WithTimeout(c.ctx, 3*time.Second)
 	defer cancel()
 	_, err = acquireWithMinHold(ctx)
-	require.ErrorIs(t, err, context.DeadlineExceeded, "release 0.6.0 would ignore the minimum hold")
+	require.ErrorIs(t, err, context.DeadlineExceeded, "the previous release lacks the rules that the global log announces")
 	require.Contains(t, cli.runCommand("status"), "a group with such a replica cannot serve")
 
 	for _, node := range c.Config().ListReplicas(usEast) {

@@ -18,16 +18,8 @@ import (
 	"github.com/cinderholt/meridian/internal/testutil/clustertest"
 )
 
-// omitLaterSettings makes the configuration readable for every release that can be a peer.
+// omitLaterSettings makes the configuration readable for earlier releases.
 func omitLaterSettings(cfg *config.Config) { cfg.RecoverByMachines = nil }
-
-func TestRollingUpgradeKeepsEveryLockAndQueue(t *testing.T) {
-	checkRollingUpgrade(t, clustertest.PreviousRelease)
-}
-
-func TestRollingUpgradeFromTheOldestPeerKeepsEveryLockAndQueue(t *testing.T) {
-	checkRollingUpgrade(t, clustertest.OldestPeerRelease)
-}
 
 // waitForLatestFormat returns once both tiers have finished the upgrade.
 func (c *testCluster) waitForLatestFormat(t *testing.T, reader *client.Client) {
@@ -42,9 +34,9 @@ func (c *testCluster) waitForLatestFormat(t *testing.T, reader *client.Client) {
 }
 
 // The second round of restarts loads the table from the snapshot after the upgrade entry.
-func checkRollingUpgrade(t *testing.T, release string) {
+func TestRollingUpgradeKeepsEveryLockAndQueue(t *testing.T) {
 	const contended, reserved, waiterCount = "us-east/contended", "us-east/reserved", 4
-	previousBinary := clustertest.BuildRelease(t, release) // Before t.Parallel, so that the build starves no cluster.
+	previousBinary := clustertest.BuildRelease(t, clustertest.PreviousRelease) // Before t.Parallel, so that the build starves no cluster.
 	installedBinary := filepath.Join(t.TempDir(), "meridian")
 	reserveNodes(t, 1)
 	require.NoError(t, os.Symlink(previousBinary, installedBinary))
@@ -83,11 +75,6 @@ func checkRollingUpgrade(t *testing.T, release string) {
 		return described
 	}
 	expectedWaiters := listWaiters()
-	const shared = "us-east/shared"
-	if release == clustertest.OldestPeerRelease {
-		_, err = c.newSession(usEast).AcquireShared(c.ctx, shared)
-		require.ErrorIs(t, err, client.ErrInvalidArgument)
-	}
 
 	require.NoError(t, os.Remove(installedBinary))
 	require.NoError(t, os.Symlink(meridianBinary, installedBinary))
@@ -101,13 +88,10 @@ func checkRollingUpgrade(t *testing.T, release string) {
 		require.ElementsMatch(t, expectedWaiters, listWaiters())
 	}
 
-	// A client of release 0.6.0 sees the oldest reader as the holder.
-	oldest, err := c.newSession(usEast).AcquireShared(c.ctx, shared, client.WithWaitForAvailability())
-	require.NoError(t, err)
-	_, err = c.newSession(usEast).AcquireShared(c.ctx, shared, client.WithWaitForAvailability())
-	require.NoError(t, err)
-	if release == clustertest.OldestPeerRelease {
-		c.newCLI(usEast).startBinary(previousBinary, "get", shared).waitForLine(fmt.Sprintf(".* held token=%d .*", oldest.Token()))
+	const shared = "us-east/shared"
+	for range 2 {
+		_, err = c.newSession(usEast).AcquireShared(c.ctx, shared, client.WithWaitForAvailability())
+		require.NoError(t, err)
 	}
 	c.newCLI(usEast).startBinary(previousBinary, "lock", "--try", shared, "--", "true").requireExit(exitLocked)
 

@@ -209,9 +209,9 @@ func (c *cluster) injectRandomFaults(random *rand.Rand, duration time.Duration) 
 	}
 }
 
-// Some nodes are upgraded when a majority reboots. All are upgraded later, and return to images from 0.6.0.
+// Some nodes are upgraded when a majority reboots. All are upgraded later, and return to images from the previous release.
 func TestRebootDuringAnUpgrade(t *testing.T) {
-	previousBinary := clustertest.BuildRelease(t, clustertest.OldestPeerRelease)
+	previousBinary := clustertest.BuildRelease(t, clustertest.PreviousRelease)
 	t.Parallel()
 	for _, seed := range getSeeds() {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -10,10 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// A rolling upgrade must work from these releases.
 const (
-	PreviousRelease   = "0.7.0"
-	OldestPeerRelease = "0.6.0"
+	// PreviousRelease is the one from which a rolling upgrade must work.
+	PreviousRelease = "0.7.0"
+	// ObsoleteRelease cannot be a peer, but its clients work and its data opens.
+	ObsoleteRelease = "0.6.0"
 )
 
 // releaseSources is a fixture, because a shallow clone or a source archive lacks those commits.
