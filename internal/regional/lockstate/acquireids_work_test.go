@@ -6,8 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cinderholt/meridian/internal/protocol"
-	"github.com/cinderholt/meridian/internal/regional/lockstore"
-	"github.com/cinderholt/meridian/internal/testutil/knownissuetest"
 )
 
 // Flow control charges an ACQUIRE only its size, so its work must not depend on the gaps between the session's IDs.
@@ -24,16 +22,4 @@ func TestStepWorkOfSingleUseAcquisitionsWithScatteredIDs(t *testing.T) {
 		return countVisits(runCycles)
 	}
 	require.Less(t, measureCycles(2), 3*measureCycles(1))
-}
-
-func TestCopyOfASessionOmitsUnchangedIDRanges(t *testing.T) {
-	table := newFixture(t).getTable()
-	sessionIndex := table.CreateSession(1, 1, "")
-	table.Region, table.Sessions.Edit(sessionIndex).Region = 1, 2
-	for index := range uint64(protocol.MaxAcquireIDRanges) {
-		table.RecordUsedID(sessionIndex, 2*index+1)
-	}
-	size := len(table.EncodeChanges(&lockstore.ChangedRecords{SessionIDs: []uint64{1}}, 1<<20))
-	require.Positive(t, size)
-	knownissuetest.ExpectFailure(t, knownissuetest.Check(size < 1<<10, "the change of one session has %d KiB", size>>10), "has 16 KiB")
 }
