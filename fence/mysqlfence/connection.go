@@ -131,8 +131,7 @@ func (s serverSettings) confirmOrigin(ctx context.Context, tx *sql.Tx) error {
 }
 
 // recordServer copies the origin from setUpRow, and keeps an existing record. It never records the present server, which may
-// be a replica that was promoted before it had received any mark. It sends a literal, because with binlog_format = STATEMENT
-// a replica computes its own origin for setUpRow.
+// be a replica that was promoted before it had received any mark.
 func recordServer(ctx context.Context, connection *sql.Conn) error {
 	var origin int64
 	err := connection.QueryRowContext(ctx, selectSetUpOrigin).Scan(&origin)

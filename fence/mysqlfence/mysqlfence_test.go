@@ -51,6 +51,7 @@ func TestMySQLFence(t *testing.T) {
 		"CopyFromBeforeTheFirstCallIsRejected":      checkCopyBeforeTheFirstCall,
 		"TableOfAnEarlierVersionNeedsItsSetUp":      checkTableWithoutOrigin,
 		"EmptyTableIsRejectedUntilItIsSetUp":        checkEmptyTable,
+		"StatementLogLetsNoReplicaSetUpItsTable":    checkStatementLog,
 		"ReadersThatEnterTogetherOverlap":           checkReadersEnterTogether,
 		"ModeStartBesideACheckDoesNotDeadlock":      checkModeStartBesideACheck,
 		"SerializableReadersOverlap":                checkSerializableReaders,

@@ -119,3 +119,19 @@ func checkEmptyTable(f fixture) {
 		require.NoError(f, f.commitCheck("lock", fence.Claim{Token: 6}))
 	}
 }
+
+// A replica runs each logged statement again, so no statement that succeeds in that format may compute the origin.
+func checkStatementLog(f fixture) {
+	for _, sqlMode := range []string{"STRICT_ALL_TABLES", "%27%27"} {
+		f.execute("DROP TABLE meridian.meridian_fence", mysqlfence.CreateTableStatement)
+		migration := f.openWithSettings("binlog_format=STATEMENT&sql_mode=" + sqlMode)
+		_, err := migration.database.ExecContext(f.Context(), mysqlfence.SetUpTableStatement)
+		require.Error(f, err)
+		if sqlMode == "STRICT_ALL_TABLES" {
+			require.ErrorContains(f, err, "call CreateTable")
+		}
+		require.ErrorContains(f, f.advanceClaim("lock", fence.Claim{Token: 5}), "is not set up")
+		require.NoError(f, mysqlfence.CreateTable(f.Context(), migration.database))
+		require.NoError(f, f.advanceClaim("lock", fence.Claim{Token: 5}))
+	}
+}

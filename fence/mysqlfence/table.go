@@ -25,7 +25,10 @@ const (
 	PRIMARY KEY (lock_name, slot)
 ) ENGINE = InnoDB ROW_FORMAT = DYNAMIC`
 	// SetUpTableStatement records the server and the table, unless that record exists. Every call compares them with its own.
-	SetUpTableStatement = "INSERT IGNORE INTO meridian.meridian_fence (lock_name, slot, token) VALUES ('', -1, " + selectOrigin + ")"
+	// It fails with binlog_format = STATEMENT, in which a replica would record itself: by the text, or by the NULL without a strict sql_mode.
+	SetUpTableStatement = "INSERT INTO meridian.meridian_fence (lock_name, slot, token, permits) VALUES ('', -1, " +
+		"IF(@@binlog_format = 'STATEMENT', 'binlog_format (STATEMENT) must be ROW or MIXED; or call CreateTable', " + selectOrigin + "), " +
+		"IF(@@binlog_format = 'STATEMENT', NULL, -1)) ON DUPLICATE KEY UPDATE token = token"
 )
 
 const selectLayout = `SELECT COALESCE(MIN(ENGINE), 'none'),
@@ -72,7 +75,13 @@ func setUpTable(ctx context.Context, database *sql.DB) error {
 	if err := tx.QueryRowContext(ctx, selectSetUpOrigin).Scan(new(int64)); !errors.Is(err, sql.ErrNoRows) {
 		return err
 	}
-	if err := executeStatements(ctx, tx, SetUpTableStatement); err != nil {
+	var origin int64
+	if err := tx.QueryRowContext(ctx, "SELECT "+selectOrigin).Scan(&origin); err != nil {
+		return err
+	}
+	// A replica gets the same literal in every binlog_format.
+	insert := fmt.Sprintf("INSERT IGNORE INTO %s (lock_name, slot, token) VALUES (X'', -1, %d)", tableName, origin)
+	if err := executeStatements(ctx, tx, insert); err != nil {
 		return err
 	}
 	return tx.Commit()

@@ -178,6 +178,8 @@ func TestOwnerAddsModesToATableWithMarks(t *testing.T) {
 		CREATE ROLE holder; GRANT SELECT, INSERT, UPDATE ON meridian.meridian_fence TO holder; SET ROLE holder`)
 	require.NoError(t, err)
 	require.NoError(t, pgfence.CreateTable(t.Context(), f.first))
+	_, err = f.second.Exec(t.Context(), fixture{T: t}.findVerification(f.first))
+	require.NoError(t, err)
 	require.NoError(t, pgfence.Advance(t.Context(), f.first, "lock", 5))
 	require.ErrorContains(t, pgfence.AdvanceClaim(t.Context(), f.first, "lock", fence.Claim{Token: 6, Shared: true}), "as its owner")
 

@@ -53,8 +53,10 @@ func TestRestoredTableIsRejected(t *testing.T) {
 	t.Parallel()
 	original := fixture{T: t, url: postgrestest.StartForTest(t).URL}
 	connection := original.runStatements(pgfence.Schema, removeOrigin)
-	require.NoError(t, original.advanceMark(connection, 5), "a table of version 0.7.0 has no comment")
+	// A dump of version 0.7.0, or one with --no-comments, restores no origin.
+	original.requireRejectionInEachMode(connection, "was promoted or restored")
 	require.NoError(t, pgfence.CreateTable(t.Context(), connection))
+	require.NoError(t, original.advanceMark(connection, 5))
 	var restoreComment string
 	require.NoError(t, connection.QueryRow(t.Context(), "SELECT format('COMMENT ON TABLE meridian.meridian_fence IS %L', "+
 		"obj_description('meridian.meridian_fence'::regclass))").Scan(&restoreComment))

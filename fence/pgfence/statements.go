@@ -6,7 +6,7 @@ const currentOrigin = `pg_catalog.format('marks of system %s, timeline %s, datab
 		(pg_catalog.pg_control_system()).system_identifier, left(pg_walfile_name(pg_current_wal_lsn()), 8),
 		(SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database()), 'meridian.meridian_fence'::regclass::oid)`
 
-// firstTimelinePattern matches the origins that a table without a comment, as version 0.7.0 created it, can have.
+// firstTimelinePattern matches the origins that Schema gives to an existing table without a comment, as version 0.7.0 created it.
 const firstTimelinePattern = `'% timeline 00000001,%'`
 
 const allowsMarkLoss = `nullif(current_setting('meridian.allow_mark_loss', true), '')::boolean IS TRUE`
@@ -33,8 +33,8 @@ const inspectServer = `WITH server AS MATERIALIZED (SELECT CASE
 	ELSE (SELECT 'the server or the table was promoted or restored, and may lack marks; stop all former holders, and then run '
 			|| 'COMMENT ON TABLE meridian.meridian_fence IS ' || quote_literal(origin) || ' as its owner, or accept that with meridian.allow_mark_loss = on'
 		FROM ` + currentOrigin + ` AS origin
-		WHERE origin NOT LIKE coalesce((SELECT description FROM pg_catalog.pg_description
-			WHERE objoid = pg_class.oid AND classoid = pg_class.tableoid AND objsubid = 0), ` + firstTimelinePattern + `))
+		WHERE origin IS DISTINCT FROM (SELECT description FROM pg_catalog.pg_description
+			WHERE objoid = pg_class.oid AND classoid = pg_class.tableoid AND objsubid = 0))
 	END AS rejection,
 	CASE WHEN current_setting('synchronous_commit') = 'off' AND NOT ` + allowsMarkLoss + `
 		THEN set_config('synchronous_commit', 'local', true) END,

@@ -200,6 +200,7 @@ func TestUpgradeKeepsEveryMark(t *testing.T) {
 			require.EqualValues(f, 5, f.raisePreviousMark(worker, 5))
 			require.ErrorContains(f, f.advanceMark(worker, 4), "call pgfence.CreateTable")
 			f.connectAs("owner", f.findMigration(owner))
+			f.connectAs("owner", f.findVerification(worker))
 			f.requireMark(worker, 5)
 			requireSharedMarks(f, worker)
 		})

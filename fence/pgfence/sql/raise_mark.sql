@@ -16,8 +16,8 @@ WITH server AS MATERIALIZED (SELECT CASE
 		FROM pg_catalog.format('marks of system %s, timeline %s, database %s, table %s',
 		(pg_catalog.pg_control_system()).system_identifier, left(pg_walfile_name(pg_current_wal_lsn()), 8),
 		(SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database()), 'meridian.meridian_fence'::regclass::oid) AS origin
-		WHERE origin NOT LIKE coalesce((SELECT description FROM pg_catalog.pg_description
-			WHERE objoid = pg_class.oid AND classoid = pg_class.tableoid AND objsubid = 0), '% timeline 00000001,%'))
+		WHERE origin IS DISTINCT FROM (SELECT description FROM pg_catalog.pg_description
+			WHERE objoid = pg_class.oid AND classoid = pg_class.tableoid AND objsubid = 0))
 	END AS rejection,
 	CASE WHEN current_setting('synchronous_commit') = 'off' AND NOT nullif(current_setting('meridian.allow_mark_loss', true), '')::boolean IS TRUE
 		THEN set_config('synchronous_commit', 'local', true) END,
