@@ -410,6 +410,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A sole replica returned beside its clone](sole-replica-returned-beside-its-clone.md)
 - [A voter that led a log of its own took the cluster's groups](sole-voter-returns-after-a-restore.md)
 - [A machine that lacked CPU was given a group to lead](spread-chose-a-machine-that-lacked-cpu.md)
+- [The SQL fences accepted two tables whose origin proved nothing](sql-fences-accepted-a-table-without-its-origin.md)
 - [The SQL fences trusted restored and promoted tables](sql-fences-trusted-restored-and-promoted-tables.md)
 - [Overlapping stale readers starved a writer in PostgreSQL](stale-readers-starved-a-postgres-writer.md)
 - [Stale writes committed despite the PostgreSQL fence](stale-writes-past-the-postgres-fence.md)
