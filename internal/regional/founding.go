@@ -105,7 +105,7 @@ func (r *Replica) isGroupListed() bool {
 
 func createStore(fs vfs.FS, cfg *config.Config, node *config.Node, group string, founders []string) error {
 	var state bytes.Buffer
-	if err := lockstate.New().CaptureSnapshot()(&state); err != nil {
+	if err := lockstate.NewFoundingState().CaptureSnapshot()(&state); err != nil {
 		return err
 	}
 	return replication.Initialize(fs, GetStoreDirectory(node, group), newStoreIdentity(cfg, node, group), founders, state.Bytes())

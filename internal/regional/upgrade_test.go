@@ -136,3 +136,18 @@ func TestVersionRisesOnceEveryReplicaIsUpgraded(t *testing.T) {
 	require.True(t, g.replicas[leader].member.TransferLeadership(nil))
 	require.NotEqual(t, leader, g.requireSettledVersion(lockstate.LatestVersion))
 }
+
+func TestRebuiltGroupKeepsThePreviousFormatInAManualUpgrade(t *testing.T) {
+	g := newUpgradingGroup(t, config.Node{Name: "a", Group: "east", DataDirectory: "/data"})
+	node, fs := g.addNode("a"), vfs.NewMemory()
+	require.NoError(t, Initialize(fs, &g.config, node.Node()))
+	replica, err := Open(node, "east", fs, replication.Tuning{})
+	require.NoError(t, err)
+	replica.RequireManualUpgrade()
+	g.replicas["a"] = replica
+	g.requireSettledVersion(lockstate.LatestVersion - 1)
+	require.True(t, replica.defersUpgrade())
+
+	g.publishLatestFormat(0)
+	g.requireSettledVersion(lockstate.LatestVersion)
+}

@@ -302,6 +302,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A new process group outlived a killed watchdog](reaper-of-the-watchdog.md)
 - [The reboot of a move's destination gave two holders](rebooted-move-destination.md)
 - [A rebuilt group blocked another takeover, and `status` hid that](rebuilt-group-blocks-takeover.md)
+- [A group that was rebuilt during a manual upgrade could not go back](rebuilt-group-had-the-latest-format.md)
 - [A reconnected old voter makes the restored voters exit](reconnected-voter-stops-restored-voters.md)
 - [Which assumptions of recovery remain](recovery-assumptions.md)
 - [A verifying round waited forever after a change of leader](recovery-report-after-leader-change.md)

@@ -18,9 +18,9 @@ import (
 	"github.com/cinderholt/meridian/internal/testutil/clustertest"
 )
 
-func TestManualUpgradeIsReversibleUntilItIsFinished(t *testing.T) {
-	const release, failedPreconditionExitCode = clustertest.PreviousRelease, 73
-	previousBinary := clustertest.BuildRelease(t, release)
+// startManualUpgrade starts a cluster of the previous release. installBinary selects the binary of later starts.
+func startManualUpgrade(t *testing.T) (c *testCluster, previousBinary string, installBinary func(string)) {
+	previousBinary = clustertest.BuildRelease(t, clustertest.PreviousRelease)
 	installedBinary := filepath.Join(t.TempDir(), "meridian")
 	reserveNodes(t, 1)
 	require.NoError(t, os.Symlink(previousBinary, installedBinary))
@@ -32,14 +32,35 @@ func TestManualUpgradeIsReversibleUntilItIsFinished(t *testing.T) {
 	})
 	require.NoError(t, err)
 	t.Cleanup(cluster.Stop)
-	c := bindCluster(t, cluster)
+	return bindCluster(t, cluster), previousBinary, func(binary string) {
+		require.NoError(t, os.Remove(installedBinary))
+		require.NoError(t, os.Symlink(binary, installedBinary))
+	}
+}
+
+func TestRebuiltGroupReturnsToThePreviousRelease(t *testing.T) {
+	c, previousBinary, installBinary := startManualUpgrade(t)
+	replicas := c.Config().ListReplicas(usEast)
+	installBinary(meridianBinary)
+	require.NoError(t, c.Restart(c.ctx, "us-east-voter"))
+	c.initializeAgain(replicas, "--replica-only")
+	c.findLeader(usEast)
+
+	installBinary(previousBinary)
+	require.NoError(t, c.Restart(c.ctx, replicas...))
+	c.findLeader(usEast)
+	require.NoError(t, c.CheckProcesses())
+}
+
+func TestManualUpgradeIsReversibleUntilItIsFinished(t *testing.T) {
+	const release, failedPreconditionExitCode = clustertest.PreviousRelease, 73
+	c, previousBinary, installBinary := startManualUpgrade(t)
 	cli, reader, session, nodes := c.newCLI(usEast), c.newClient(usEast), c.newSession(usEast), c.Config().Nodes
 
 	// Each release applies what the other has logged, because a lock is granted after every restart.
 	var grants []*client.Grant
 	restartWith := func(binary string, restarted []config.Node) {
-		require.NoError(t, os.Remove(installedBinary))
-		require.NoError(t, os.Symlink(binary, installedBinary))
+		installBinary(binary)
 		for _, node := range restarted {
 			require.NoError(t, c.Restart(c.ctx, node.Name))
 			time.Sleep(time.Second) // The replica catches up before the next one stops.

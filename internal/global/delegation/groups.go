@@ -50,7 +50,7 @@ func (s *State) selectFounders(cfg *config.Config, added *meridianv1.AddGroup) (
 	case len(replicas) == 0 || cfg.FindNode(replicas[0]).Region != added.Region:
 		return nil, rejectPrecondition("the global leader's configuration has no replica of group %q in region %q: add them and reload every server", added.Name, added.Region)
 	case s.Version >= oldestPeerVersion && s.Version < directory.LatestVersion && directory.FindGroup(s.Directory, added.Name) == nil:
-		// A new group starts at the latest format, which would prevent a return to the previous release.
+		// A founder of the previous release could create another first snapshot.
 		return nil, rejectPrecondition("group %q can be added only once every node is upgraded, and after a manual upgrade only after `meridian upgrade finish`", added.Name)
 	case s.Version >= sharedNodeVersion:
 		return slices.Sorted(slices.Values(replicas)), nil

@@ -12,9 +12,12 @@ import (
 )
 
 const (
-	// LatestVersion is the format version of a new group's entries and snapshots.
+	// LatestVersion is the format version to which every group raises its entries and snapshots.
 	// Only the upgrade compares versions with it: each rule has its own constant.
 	LatestVersion = 7
+	// foundingVersion is that of the previous release, and of every new log. Its founders must create equal
+	// snapshots, but cannot know whether the cluster may still return to that release.
+	foundingVersion = 6
 	// missedRecoveryVersion is the first version in which a new history restarts State.globalLogTime.
 	missedRecoveryVersion = 7
 	// answeredCopyVersion is the first version whose replicas record the copy of a granted ACQUIRE as a renewal.
@@ -37,6 +40,13 @@ const (
 	// lastTermCountVersion is the last version that counts unstable terms.
 	lastTermCountVersion = 2
 )
+
+// NewFoundingState returns the first state of a group's log.
+func NewFoundingState() *State {
+	s := New()
+	s.version = foundingVersion
+	return s
+}
 
 // Version returns the format version of the state's snapshots and next entry.
 func (s *State) Version() uint32 { return s.version }
