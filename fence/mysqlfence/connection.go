@@ -29,6 +29,8 @@ const selectSettings = "SELECT @@innodb_flush_log_at_trx_commit, IF(@@log_bin, @
 	"(SELECT token FROM " + tableName + " WHERE " + serverRow + "), " +
 	"@meridian_allow_mark_loss <=> 1, @meridian_idle_timeout, @@wait_timeout, @@net_write_timeout"
 
+const crashRemedy = "or a crash loses marks; if the server has crashed with that setting, first stop all former holders"
+
 var errNoOrigin = errors.New("the record of the marks' server was deleted during the call")
 
 // endTransaction ends the transaction that any statement leaves open with autocommit = 0, and COMMIT with completion_type = CHAIN.
@@ -100,9 +102,9 @@ func checkServer(ctx context.Context, connection *sql.Conn) (s serverSettings, e
 	case s.allowsMarkLoss:
 		return s, nil
 	case s.flushMode != 1:
-		err = fmt.Errorf("innodb_flush_log_at_trx_commit (%d) must be 1, or a crash loses marks", s.flushMode)
+		err = fmt.Errorf("innodb_flush_log_at_trx_commit (%d) must be 1, "+crashRemedy, s.flushMode)
 	case s.binlogSyncInterval != 1:
-		err = fmt.Errorf("sync_binlog (%d) must be 1, or a crash loses marks", s.binlogSyncInterval)
+		err = fmt.Errorf("sync_binlog (%d) must be 1, "+crashRemedy, s.binlogSyncInterval)
 	case !s.recordedServer.Valid:
 		return s, errNoOrigin
 	case s.recordedServer.V != s.origin:
