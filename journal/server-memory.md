@@ -77,7 +77,7 @@ A follower that restarted with its own disk reached 908, 918, 880 and 475 MiB in
 A snapshot is due once the log has four to six times the size of the last one, by a factor that each start draws. So a restart finds anything up to 540 MiB here.
 
 It is no regression. In three alternating pairs on 8 CPUs, 0.7.0 reached 970, 680 and 963 MiB, and this code 944, 474 and 858. Only the steady value has fallen.
-Reading the entries as they are applied would bound it. That was not tried, because it changes the recovery of the log for a peak that the sizing covers. It is a [known issue](../docs/known-issues/restart-loads-the-whole-log.md).
+Reading the entries as they are applied would bound it. That was [done later](bugs/restart-loaded-the-whole-log.md).
 
 ## Small tables
 

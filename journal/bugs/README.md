@@ -340,6 +340,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [The time reserved for loss notices followed the longest validity](reserved-time-followed-the-longest-validity.md)
 - [A gateway restart canceled a live multi-lock waiter](restart-cancels-multi-lock-waiter.md)
 - [A restart during a conversion in place deleted the oldest records](restart-deleted-converted-records.md)
+- [A restarting replica loaded its whole log](restart-loaded-the-whole-log.md)
 - [A server that was started through a symbolic link changed its process name](restart-renamed-the-server-process.md)
 - [A restarted acquisition prolonged lost locks on a 0.5.0 group](restart-renewed-ended-session.md)
 - [A released `Acquire` took its lock again through a delayed copy](restarted-acquire-acted-later.md)

@@ -84,11 +84,13 @@ func encodeEntries(entries []*raftpb.Entry) []*peerpb.RaftEntry {
 func decodeEntries(encoded []*peerpb.RaftEntry) []*raftpb.Entry {
 	entries := make([]*raftpb.Entry, len(encoded))
 	for i, entry := range encoded {
-		entries[i] = &raftpb.Entry{
-			Term: &entry.Term, Index: &entry.Index, Type: (*raftpb.EntryType)(&entry.Type), Data: entry.Data,
-		}
+		entries[i] = decodeEntry(entry)
 	}
 	return entries
+}
+
+func decodeEntry(entry *peerpb.RaftEntry) *raftpb.Entry {
+	return &raftpb.Entry{Term: &entry.Term, Index: &entry.Index, Type: (*raftpb.EntryType)(&entry.Type), Data: entry.Data}
 }
 
 func encodeSnapshot(snapshot *raftpb.Snapshot) *peerpb.RaftSnapshot {

@@ -58,9 +58,11 @@ func startNode(voterCount uint64, entries ...string) *testNode {
 		membership.Members = append(membership.Members, &peerpb.Member{Id: index + 1})
 	}
 	n.ResetLog(raftlog.NewPosition(1, 1), membership)
+	var recovered storage.Recovered
 	for i, data := range entries {
-		n.LoadEntries([]*peerpb.RaftEntry{{Term: 1, Index: uint64(i + 2), Data: []byte(data)}})
+		recovered.Entries = append(recovered.Entries, &peerpb.RaftEntry{Term: 1, Index: uint64(i + 2), Data: []byte(data)})
 	}
+	n.LoadEntries(recovered, nil)
 	n.Restart()
 	return n
 }

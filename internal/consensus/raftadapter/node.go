@@ -130,13 +130,10 @@ func New(options Options, hardState storage.HardState) *Node {
 
 // ResetLog replaces the log with a snapshot at position.
 func (n *Node) ResetLog(position raftlog.Position, membership *peerpb.Membership) {
-	*n.log = memoryLog{compacted: position}
+	*n.log = memoryLog{compacted: position, unloaded: unloadedEntries{readError: n.log.unloaded.readError}}
 	n.applied, n.membership, n.conflictingTerm = position, membership, 0
 	n.ResumeApply()
 }
-
-// LoadEntries appends entries that were read from the disk.
-func (n *Node) LoadEntries(entries []*peerpb.RaftEntry) { n.log.appendEntries(decodeEntries(entries)) }
 
 // Restart replaces the library's state machine with a follower that knows no leader.
 func (n *Node) Restart() {
@@ -299,6 +296,9 @@ func (n *Node) HasReady() bool {
 // size of those entries. After an error the node must not be used.
 func (n *Node) HandleReady(startWrite func()) (appliedSize int, err error) {
 	ready := n.raw.Ready()
+	if err := n.log.unloaded.readError; err != nil { // Guard UNLOADED_READ_ERROR.
+		return 0, err
+	}
 	for _, message := range ready.Messages {
 		switch {
 		case message.GetTo() == raft.LocalAppendThread:
@@ -323,6 +323,7 @@ func (n *Node) HandleReady(startWrite func()) (appliedSize int, err error) {
 	if appliedSize, err = n.applyEntries(); err != nil {
 		return 0, err
 	}
+	n.dropAppliedUnloadedEntries()
 	n.completeReads(ready.ReadStates)
 	return appliedSize, nil
 }

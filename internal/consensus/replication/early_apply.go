@@ -95,7 +95,7 @@ func (m *Member) checkEarlyEntry(position raftlog.Position) bool {
 	return !m.early.isContradicted
 }
 
-// mayCampaign is false during a rollback, which would delay the first answer of the term.
+// mayCampaign is false during a rollback or the replay of a long log, which would delay the first answer of the term.
 func (m *Member) mayCampaign() bool {
-	return !m.early.isContradicted && m.recovery.MayCampaign(m.describeLocal())
+	return !m.early.isContradicted && !m.node.IsReadingCommittedEntries() && m.recovery.MayCampaign(m.describeLocal())
 }

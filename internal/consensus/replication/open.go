@@ -69,7 +69,7 @@ func Open(options Options) (*Member, error) {
 			return nil, errors.Join(fmt.Errorf("%s: %w", options.Directory, err), store.Close())
 		}
 	}
-	m.node.LoadEntries(recovered.Entries)
+	m.node.LoadEntries(recovered, store.ReadUnloadedEntries)
 	m.writer.durable = m.node.LastPosition()
 	m.openTokenMarker(storeOptions.Identity)
 	marker := m.openMarker(storeOptions.Identity)
@@ -87,9 +87,10 @@ func Open(options Options) (*Member, error) {
 
 func (o Options) buildStoreOptions() storage.Options {
 	return storage.Options{
-		FS:          o.FS,
-		Directory:   o.Directory,
-		SegmentSize: o.Tuning.SegmentSize,
+		FS:            o.FS,
+		Directory:     o.Directory,
+		SegmentSize:   o.Tuning.SegmentSize,
+		MaxLoadedSize: maxRetentionFactor / 2 * o.Tuning.RetainedLogSize,
 		Identity: storage.Identity{
 			Cluster:    o.Environment.Config().Cluster,
 			Generation: o.Environment.Config().Generation,

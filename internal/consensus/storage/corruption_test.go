@@ -21,7 +21,7 @@ var (
 	shouldCreateGolden = flag.Bool("create-golden", false, "create "+goldenDirectory+", which must not exist")
 
 	goldenState = Recovered{HardState{7, 2, 9, 13}, raftlog.NewPosition(1, 11), []byte("state at 11"),
-		slices.Concat(makeEntries(1, 20, 12), makeEntries(2, 20, 13, 14))}
+		slices.Concat(makeEntries(1, 20, 12), makeEntries(2, 20, 13, 14)), nil}
 	goldenLastSegment = formatSegmentName(4)
 )
 
@@ -105,7 +105,7 @@ func TestGoldenDirectory(t *testing.T) {
 func TestDamageIsCorruptionExceptInTheLastRecord(t *testing.T) {
 	image := readGoldenImage(t)
 	lastRecordSize := len(encodeRecord(nil, HardState{}, 0, makeEntries(2, 20, 14)))
-	withoutLastRecord := Recovered{HardState{7, 2, 9, 12}, goldenState.Snapshot, goldenState.SnapshotData, goldenState.Entries[:2]}
+	withoutLastRecord := Recovered{HardState{7, 2, 9, 12}, goldenState.Snapshot, goldenState.SnapshotData, goldenState.Entries[:2], nil}
 	for name, original := range image {
 		for offset := range original {
 			inverted := bytes.Clone(original)

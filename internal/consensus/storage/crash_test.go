@@ -104,7 +104,7 @@ func (c *crashTest) runStep() {
 	case choice == 0 || c.hasFailed:
 		c.restartStore()
 	case choice == 1:
-		installed := Recovered{c.generateHardState(), raftlog.NewPosition(c.random.Uint64(), uint64(c.getNewestState().Snapshot.Index)+c.random.Uint64N(9)), c.generateData(), nil}
+		installed := Recovered{c.generateHardState(), raftlog.NewPosition(c.random.Uint64(), uint64(c.getNewestState().Snapshot.Index)+c.random.Uint64N(9)), c.generateData(), nil, nil}
 		c.runAtomicCall(func(state *Recovered) { *state = installed }, func() error {
 			return c.store.InstallSnapshot(installed.HardState, installed.Snapshot, installed.SnapshotData)
 		})
@@ -192,7 +192,7 @@ func (c *crashTest) saveSnapshot() {
 	entry := entries[c.random.IntN(len(entries))]
 	position, data := raftlog.NewPosition(entry.Term, entry.Index), c.generateData()
 	c.allowChange(func(state *Recovered) {
-		*state = Recovered{state.HardState, position, data, state.Entries[position.Index-state.Snapshot.Index:]}
+		*state = Recovered{state.HardState, position, data, state.Entries[position.Index-state.Snapshot.Index:], nil}
 	})
 	if c.runInBackground(func() error { _, err := c.store.SaveSnapshot(position, writeBytes(data)); return err }) {
 		c.allowed = slices.DeleteFunc(c.allowed, func(state Recovered) bool { return state.Snapshot != position })

@@ -41,7 +41,7 @@ func FuzzApplyPayload(f *testing.F) {
 	f.Add(encodeRecord(nil, HardState{1, 2, 3, 4}, 1, makeEntries(1, 3, 1, 2, 3, 2))[recordHeaderSize:], uint64(1))
 	f.Fuzz(func(t *testing.T, payload []byte, snapshotIndex uint64) {
 		recovered := Recovered{Snapshot: raftlog.NewPosition(1, snapshotIndex)}
-		if maxIndex, err := recovered.applyPayload(payload); err == nil {
+		if maxIndex, err := recovered.applyPayload(payload, firstSequence, 0); err == nil {
 			require.LessOrEqual(t, recovered.getLastIndex(), max(maxIndex, raftlog.Index(snapshotIndex)))
 			requireContiguousEntries(t, recovered)
 		}

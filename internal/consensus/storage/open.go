@@ -59,7 +59,7 @@ func (s *Store) recoverState(recovered *Recovered) error {
 		}
 		return s.startSegment(spareSegment{}, func() {})
 	}
-	last, segments, err := s.replayLog(recovered, snapshot, max(lastSequence, snapshot.StartSequence))
+	last, segments, err := s.replayLog(recovered, snapshot, max(lastSequence, snapshot.StartSequence), s.options.MaxLoadedSize)
 	if s.segments = segments; err != nil {
 		return err
 	}
@@ -81,7 +81,7 @@ func (s *Store) loadSnapshot(recovered *Recovered) (snapshot snapshotHeader, has
 	return snapshot, err == nil, nil
 }
 
-// ReadLog returns the snapshot and the entries after it, as Open would. No Append may run
+// ReadLog returns the snapshot and the entries after it, as Open would without MaxLoadedSize. No Append may run
 // meanwhile, and no snapshot may be saved or installed.
 func (s *Store) ReadLog() (recovered Recovered, err error) {
 	if err := s.beginOperation(); err != nil {
@@ -92,7 +92,7 @@ func (s *Store) ReadLog() (recovered Recovered, err error) {
 	if err != nil {
 		return recovered, err
 	}
-	_, _, err = s.replayLog(&recovered, snapshot, s.active.header.Sequence)
+	_, _, err = s.replayLog(&recovered, snapshot, s.active.header.Sequence, 0)
 	return recovered, err
 }
 
@@ -127,7 +127,9 @@ func (s *Store) classifyFiles(startSequence uint64) (lastSequence uint64, obsole
 }
 
 // replayLog applies the segments that follow snapshot, and returns the last and a list of all.
-func (s *Store) replayLog(recovered *Recovered, snapshot snapshotHeader, lastSequence uint64) (last replayedSegment, segments []segmentInfo, err error) {
+func (s *Store) replayLog(
+	recovered *Recovered, snapshot snapshotHeader, lastSequence uint64, maxLoadedSize int,
+) (last replayedSegment, segments []segmentInfo, err error) {
 	startOffset := snapshot.StartOffset
 	for sequence := snapshot.StartSequence; sequence <= lastSequence || last.isSealed; sequence++ {
 		name := formatSegmentName(sequence)
@@ -148,7 +150,12 @@ func (s *Store) replayLog(recovered *Recovered, snapshot snapshotHeader, lastSeq
 				ErrCorrupt, formatSegmentName(sequence-1), last.endOffset, segment.header.PreviousEnd)
 		}
 		segments = append(segments, segmentInfo{sequence, startOffset, int64(len(file)), segment.maxIndex})
-		last, startOffset = segment, 0
+		if last, startOffset = segment, 0; maxLoadedSize > 0 {
+			recovered.unloadEntries(maxLoadedSize)
+		}
+	}
+	if maxLoadedSize == 0 {
+		recovered.Locations = nil
 	}
 	return last, segments, nil
 }

@@ -66,8 +66,8 @@ func (r *Recovered) getLastIndex() raftlog.Index {
 	return r.Snapshot.Index + raftlog.Index(len(r.Entries))
 }
 
-// applyPayload replays one Append, and returns its highest entry index.
-func (r *Recovered) applyPayload(payload []byte) (maxIndex raftlog.Index, err error) {
+// applyPayload replays one Append, and returns its highest entry index. payload is at offset of the segment with sequence.
+func (r *Recovered) applyPayload(payload []byte, sequence uint64, offset int64) (maxIndex raftlog.Index, err error) {
 	if len(payload) < payloadPrefixSize {
 		return 0, fmt.Errorf("payload has %d bytes, expected at least %d", len(payload), payloadPrefixSize)
 	}
@@ -88,7 +88,7 @@ func (r *Recovered) applyPayload(payload []byte) (maxIndex raftlog.Index, err er
 		switch {
 		case index <= r.Snapshot.Index:
 			// The snapshot covers this entry, but it still replaced all later ones.
-			r.Entries = nil
+			r.Entries, r.Locations = nil, nil
 		case index-1 > r.getLastIndex():
 			return 0, fmt.Errorf("entry index %d leaves a gap after index %d", index, r.getLastIndex())
 		default:
@@ -98,6 +98,10 @@ func (r *Recovered) applyPayload(payload []byte) (maxIndex raftlog.Index, err er
 				Type:  int32(byteOrder.Uint32(rest[16:])),
 				// A copy, so that one entry does not keep a whole segment in memory.
 				Data: append([]byte(nil), rest[entryHeaderSize:size]...),
+			})
+			r.Locations = append(r.Locations[:len(r.Entries)-1], EntryLocation{
+				Term: raftlog.Term(byteOrder.Uint64(rest)), Size: uint32(size - entryHeaderSize),
+				sequence: sequence, offset: offset + int64(len(payload)-len(rest)+entryHeaderSize),
 			})
 		}
 		maxIndex, rest = max(maxIndex, index), rest[size:]

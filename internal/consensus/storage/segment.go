@@ -59,7 +59,7 @@ func (r *Recovered) replaySegment(file []byte, identity Identity, startOffset in
 			segment.isSealed = record != nil
 			break
 		}
-		maxIndex, err := r.applyPayload(record[recordHeaderSize:])
+		maxIndex, err := r.applyPayload(record[recordHeaderSize:], header.Sequence, segment.endOffset+recordHeaderSize)
 		if err != nil {
 			return segment, fmt.Errorf("%w: record at offset %d: %w", ErrCorrupt, segment.endOffset, err)
 		}

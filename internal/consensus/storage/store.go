@@ -60,6 +60,8 @@ type Options struct {
 	Identity  Identity
 	// SegmentSize is the size of a full segment in bytes. It may change between runs.
 	SegmentSize int64
+	// MaxLoadedSize bounds the bytes of the entries that Open returns. 0 is no limit.
+	MaxLoadedSize int
 }
 
 // Recovered is the durable state that Open found.
@@ -68,8 +70,10 @@ type Recovered struct {
 	HardState    HardState
 	Snapshot     raftlog.Position
 	SnapshotData []byte
-	// Entries are contiguous from Snapshot.Index+1.
+	// Entries are contiguous from Snapshot.Index+1. One is nil if Options.MaxLoadedSize has left it to ReadUnloadedEntries.
 	Entries []*peerpb.RaftEntry
+	// Locations is parallel to Entries, or nil without Options.MaxLoadedSize.
+	Locations []EntryLocation
 }
 
 // Store is an open store. Methods block on the disk unless they say otherwise.

@@ -79,7 +79,7 @@ func TestNewStoreIsEmptyAndLocked(t *testing.T) {
 func TestInvalidCallsChangeNothing(t *testing.T) {
 	_, options := newMemoryOptions()
 	store, _ := openStore(t, options)
-	expected := Recovered{HardState{Commit: 5}, raftlog.NewPosition(1, 5), []byte("state"), nil}
+	expected := Recovered{HardState{Commit: 5}, raftlog.NewPosition(1, 5), []byte("state"), nil, nil}
 	require.NoError(t, store.InstallSnapshot(HardState{}, expected.Snapshot, expected.SnapshotData))
 
 	require.ErrorContains(t, store.Append(HardState{}, makeEntries(1, 1, 5)), "index 5 is outside [6, 6]")
@@ -121,7 +121,7 @@ func TestRecordsBeforeAnInstalledSnapshotStayDiscarded(t *testing.T) {
 	_, options := newMemoryOptions()
 	store, _ := openStore(t, options)
 	require.NoError(t, store.Append(HardState{Term: 1}, makeEntries(1, 1, 1, 2, 3)))
-	expected := Recovered{HardState{Term: 2, Commit: 2}, raftlog.NewPosition(2, 2), []byte("state"), nil}
+	expected := Recovered{HardState{Term: 2, Commit: 2}, raftlog.NewPosition(2, 2), []byte("state"), nil, nil}
 	require.NoError(t, store.InstallSnapshot(expected.HardState, expected.Snapshot, nil))
 	_, err := store.SaveSnapshot(expected.Snapshot, writeBytes(expected.SnapshotData))
 	require.NoError(t, err)
