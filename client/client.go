@@ -38,6 +38,10 @@ type Client struct {
 	// hasListener saves an acquisition the mutex that guards eventQueues.
 	hasListener atomic.Bool
 
+	// callerMutex is held by the one call that waits for mutex. The reader, the writer and the timer,
+	// which renew the sessions, thus never queue behind thousands of goroutines.
+	callerMutex     sync.Mutex
+	queuedCallCount atomic.Int32
 	// mutex guards the fields below, and the state of all sessions and grants.
 	mutex sync.Mutex
 	core  *clientcore.Core

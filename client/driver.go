@@ -21,12 +21,20 @@ const (
 	suspendPollInterval = 250 * time.Millisecond
 	// timerSlack is how early the timer may fire before postponing it is cheaper.
 	timerSlack = 100 * time.Millisecond
+	// longCallQueueLength is the number of goroutines that wait in beginUpdate from which the reader runs no callback.
+	longCallQueueLength = 64
 )
 
 // beginUpdate locks the client for a call into the core. Only the first request
 // of a write reads the clock: an earlier send time can only shorten a deadline.
 func (c *Client) beginUpdate() {
-	c.mutex.Lock()
+	if !c.mutex.TryLock() {
+		c.queuedCallCount.Add(1)
+		c.callerMutex.Lock()
+		c.mutex.Lock()
+		c.callerMutex.Unlock()
+		c.queuedCallCount.Add(-1)
+	}
 	if !c.isDispatching { // Otherwise the state is cached.
 		c.link.PrefetchState()
 	}
@@ -64,8 +72,11 @@ func (c *Client) finishUpdate() {
 }
 
 // finishReceive runs the callbacks on the reader, which saves a goroutine switch per batch.
+// Behind many queued calls, a callback's own call would keep the reader from the responses to renewals.
 func (c *Client) finishReceive() {
-	if !c.isDispatching {
+	if c.queuedCallCount.Load() >= longCallQueueLength {
+		c.finishUpdate()
+	} else if !c.isDispatching {
 		c.isDispatching = true
 		c.dispatchCompletions()
 	}

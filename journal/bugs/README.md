@@ -296,6 +296,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [The blocking Python client hung in signal handlers and forked children](python-signal-handler-deadlock.md)
 - [Python campaigns outlived their terms](python-stop-notices.md)
 - [Reports of a wrong queue order on a busy machine](queue-order-on-a-busy-machine.md)
+- [Thousands of queued calls delayed the renewals of a Go client](queued-calls-delayed-the-renewals-of-a-go-client.md)
 - [A duration that was raised soon after it was lowered](raised-duration.md)
 - [A rate limit delayed the host agent's release on exit](rate-limit-delayed-release-on-exit.md)
 - [A read beside the discovery of damage listed neither the holder nor a gap](read-beside-damage-omitted-the-holder.md)
