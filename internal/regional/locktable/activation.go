@@ -44,12 +44,19 @@ func (t *Table) Activate() {
 
 // listContendedLocks returns the locks that have waiters, sorted by name.
 func (t *Table) listContendedLocks() (indexes []lockstore.LockSlot) {
-	names := map[lockstore.LockSlot]string{}
+	type namedLock struct {
+		name  string
+		index lockstore.LockSlot
+	}
+	var locks []namedLock
 	for index, record := range t.Locks.Iterate(0, t.Locks.GetCapacity()) {
 		if record.WaiterCount != 0 {
-			indexes, names[index] = append(indexes, index), string(t.GetLockName(index))
+			locks = append(locks, namedLock{string(t.GetLockName(index)), index})
 		}
 	}
-	slices.SortFunc(indexes, func(a, b lockstore.LockSlot) int { return strings.Compare(names[a], names[b]) })
+	slices.SortFunc(locks, func(a, b namedLock) int { return strings.Compare(a.name, b.name) })
+	for _, lock := range locks {
+		indexes = append(indexes, lock.index)
+	}
 	return indexes
 }
