@@ -13,6 +13,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [A leader that reads its mailbox during a flood](apply-slices.md)
 - [The asyncio elector separates a term's work from its cleanup](asyncio-terms.md)
 - [Open issues of the clients: what was tried](attempts-clients.md)
+- [Open issues of the `fast` policy: what was tried](attempts-fast.md)
 - [Attempts at the open issues of the fences](attempts-fences.md)
 - [Attempts at the open issues of flow control](attempts-flow.md)
 - [Attempts at the open issues of the history](attempts-history.md)
