@@ -175,6 +175,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [At the thread limit, slow reads delayed Java's other interruptions](java-interruptions-behind-slow-reads.md)
 - [In an isolated region, Java's loss notices followed the next grant](java-lead-time-in-isolation.md)
 - [A Java client never reconnected after its thread limit](java-reconnect-at-thread-limit.md)
+- [Repeated `onEnd` calls on one Java grant bypassed the limit](java-repeated-on-end-was-not-counted.md)
 - [A stack overflow in `isValid()` ended every grant of a Java client](java-stack-overflow.md)
 - [Java leaders were told of a loss late, or never](java-stop-notices.md)
 - [A replica that never caught up](lagging-replicas.md)

@@ -1,7 +1,10 @@
 package io.github.cinderholt.meridian;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.github.cinderholt.meridian.MeridianException.Code;
+import io.github.cinderholt.meridian.internal.core.EndStages;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +44,34 @@ class EndStageThreadsTest extends ServerFixture {
       assertTrue(stageThreads.size() <= 1050, stageThreads.size() + " threads had to start");
     } finally {
       unblocked.complete(null);
+    }
+  }
+
+  @Test
+  void repeatedFuturesCountOnceTheyHaveStages() throws Exception {
+    final int maxCount = 10_500;
+    CompletableFuture<Void> otherNotice = new CompletableFuture<>();
+    try (Session session = client.createSession()) {
+      Grant grant = session.acquire(path);
+      IntStream.range(0, 2 * maxCount).forEach(index -> grant.onEnd());
+      CompletableFuture<MeridianException> canceled = grant.onEnd();
+      canceled.thenRun(() -> {});
+      assertFails(
+          Code.RESOURCE_EXHAUSTED,
+          () -> {
+            for (int index = 0; index < maxCount; index++) {
+              EndStages.countNotice(otherNotice);
+              grant.onEnd();
+            }
+          });
+      canceled.cancel(false);
+      CompletableFuture<MeridianException> last = grant.onEnd();
+      otherNotice.complete(null);
+      CompletableFuture<Code> code = last.thenApply(MeridianException::getCode);
+      grant.release();
+      assertEquals(Code.NOT_HELD, code.get());
+    } finally {
+      otherNotice.complete(null);
     }
   }
 }

@@ -89,9 +89,9 @@ final class CallbackPool {
     }
   }
 
-  /** Lets one more worker end at its idle timeout. */
-  void releaseSpareWorker() {
-    spareCount.updateAndGet(count -> Math.max(count - 1, 0));
+  /** Changes how many idle workers are kept, if any are. It starts none. */
+  void adjustSpareCount(int delta) {
+    spareCount.updateAndGet(count -> count > 0 ? count + delta : 0);
   }
 
   private void endIdleWorkers() {

@@ -39,10 +39,11 @@ public final class EndStages {
   /** Counts {@code notice} until it completes, and returns a future with its result. */
   public static <T> CompletableFuture<T> countNotice(CompletableFuture<T> notice) {
     PENDING_COUNT.incrementAndGet();
+    CallbackPool.COMPLETIONS.adjustSpareCount(1);
     return notice.whenComplete(
         (value, error) -> {
           PENDING_COUNT.decrementAndGet();
-          CallbackPool.COMPLETIONS.releaseSpareWorker();
+          CallbackPool.COMPLETIONS.adjustSpareCount(-1);
         });
   }
 

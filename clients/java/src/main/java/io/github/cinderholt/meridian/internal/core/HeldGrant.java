@@ -46,6 +46,7 @@ public final class HeldGrant implements Grant, NamespaceSession.Dependent {
 
   private volatile MeridianException endCause;
   private volatile boolean isNoticeCounted;
+  private volatile boolean hasRepeatedStage;
 
   /** Counts the listeners and futures of the grant's end that have not started. */
   private final AtomicInteger unstartedNoticeCount = new AtomicInteger();
@@ -187,19 +188,30 @@ public final class HeldGrant implements Grant, NamespaceSession.Dependent {
 
   @Override
   public CompletableFuture<MeridianException> onEnd() {
-    if (!isNoticeCounted && isValid()) {
+    if ((!isNoticeCounted || hasRepeatedStage) && isValid()) {
       namespaceSession.endStages.admitFuture();
     }
     CompletableFuture<MeridianException> notice = ended.toFuture();
-    if (!isNoticeCounted) {
-      isNoticeCounted = true;
-      notice = EndStages.countNotice(notice);
-      if (isValid()) {
-        namespaceSession.endStages.startThreads();
-      }
-    }
     unstartedNoticeCount.incrementAndGet();
-    return notice.thenApply(this::startNotice).copy(); // A cancellation must not skip that stage.
+    if (isNoticeCounted) {
+      return new RepeatedEndFuture(notice.thenApply(this::startNotice), this::countRepeatedStage);
+    }
+    isNoticeCounted = true;
+    // A cancellation must not skip startNotice.
+    return countNotice(notice).thenApply(this::startNotice).copy();
+  }
+
+  private <T> CompletableFuture<T> countNotice(CompletableFuture<T> notice) {
+    CompletableFuture<T> counted = EndStages.countNotice(notice);
+    if (isValid()) {
+      namespaceSession.endStages.startThreads();
+    }
+    return counted;
+  }
+
+  private void countRepeatedStage(CompletableFuture<Void> settled) {
+    hasRepeatedStage = true;
+    countNotice(settled);
   }
 
   private MeridianException startNotice(MeridianException cause) {
