@@ -54,7 +54,9 @@ type grantHistory struct {
 	offers       *grantOffers
 	isListingDue bool
 
-	isJobRunning                                     bool
+	// runningJob is nil between two jobs.
+	runningJob *archiveJob
+
 	jobStartedAt, warnedAt, stampedAt, idleScannedAt clock.Instant
 }
 
@@ -170,7 +172,7 @@ func (r *Replica) advanceGrantHistory(now clock.Instant) {
 		return isRejected
 	})
 	r.outbox.flush(peerpb.Lane_LANE_DATA)
-	if g.archive != nil && !g.isJobRunning {
+	if g.archive != nil && g.runningJob == nil {
 		r.startArchiveJob(now)
 	}
 }
@@ -225,7 +227,7 @@ func (r *Replica) startArchiveJob(now clock.Instant) {
 	if job.spills = g.spills.takeJob(r.state.HasSpilledGrants()); g.isListingDue {
 		job.offers, job.directory, g.isListingDue = g.offers, r.directory.Current(), false
 	}
-	g.writes, g.queuedSize, g.peerFetches, g.isJobRunning, g.jobStartedAt = nil, 0, g.peerFetches[fetchCount:], true, now
+	g.writes, g.queuedSize, g.peerFetches, g.runningJob, g.jobStartedAt = nil, 0, g.peerFetches[fetchCount:], job, now
 	wallTime := g.estimateWallTime(now)
 	r.environment.RunInBackground(func() error { return job.run(g.archive, wallTime) }, func(err error) { r.finishArchiveJob(job, err) })
 }
@@ -265,7 +267,8 @@ func (job *archiveJob) run(archive grantlog.Archive, wallTime int64) error {
 
 func (r *Replica) finishArchiveJob(job *archiveJob, err error) {
 	g, context := &r.grants, r.refreshContext()
-	if g.isJobRunning = false; err != nil && (g.warnedAt == 0 || context.Now.Sub(g.warnedAt) > time.Minute) {
+	job.spills.releaseRecords()
+	if g.runningJob = nil; err != nil && (g.warnedAt == 0 || context.Now.Sub(g.warnedAt) > time.Minute) {
 		g.warnedAt = context.Now
 		r.environment.Logger().Error("the archive of grants has failed, so this replica's histories may have gaps", "error", err)
 	}

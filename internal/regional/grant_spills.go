@@ -13,8 +13,12 @@ import (
 	"github.com/cinderholt/meridian/internal/regional/lockstate"
 )
 
-// maxSpillSizePerJob is the size at which a job takes no further spilled block.
-const maxSpillSizePerJob = 2 * grantlog.MaxBlockSize
+const (
+	// maxSpillSizePerJob is the size at which a job takes no further spilled block.
+	maxSpillSizePerJob = 2 * grantlog.MaxBlockSize
+	// maxSpillFilesPerJob bounds the files that one job creates and syncs.
+	maxSpillFilesPerJob = 64
+)
 
 // grantSpills is the replica's side of its spilled blocks.
 type grantSpills struct {
@@ -23,6 +27,8 @@ type grantSpills struct {
 	// finalCounts counts finalWrites by history.
 	finalCounts  map[grantlog.HistoryID]int
 	lastSequence uint64
+	// unstoredSize is that of the records in unstored.
+	unstoredSize int
 	// isDiskClean is false at the start, because an earlier process may have left files.
 	isDiskClean bool
 }
@@ -37,9 +43,29 @@ type spillJob struct {
 
 // queueSpill drops write if the archive is too slow. Its block is then fetched once it is final.
 func (g *grantHistory) queueSpill(write grantlog.Write) {
-	g.spills.lastSequence++
-	if write.Spill.Sequence = g.spills.lastSequence; g.archive != nil && g.queuedSize < maxQueuedGrantSize {
-		g.spills.unstored, g.queuedSize = append(g.spills.unstored, write), g.queuedSize+write.Spill.Size
+	s, isRestored := &g.spills, write.GetSize() == 0
+	if !isRestored {
+		write.Spill.Sequence = s.lastSequence + 1
+	}
+	s.lastSequence = max(s.lastSequence, write.Spill.Sequence)
+	if g.archive == nil || !isRestored && g.queuedSize+s.unstoredSize >= maxQueuedGrantSize {
+		return
+	}
+	if s.unstored, s.unstoredSize = append(s.unstored, write), s.unstoredSize+write.GetSize(); !isRestored {
+		write.Spill.UnstoredBlock = write.Block
+	}
+}
+
+// listQueuedWrites returns the final writes that the archive may lack, with the spills of each history in order.
+func (g *grantHistory) listQueuedWrites() []grantlog.Write {
+	job := cmp.Or(g.runningJob, &archiveJob{})
+	return slices.Concat(job.spills.finalWrites, job.writes, g.spills.finalWrites, g.writes)
+}
+
+// releaseRecords follows the end of the job.
+func (job *spillJob) releaseRecords() {
+	for i := range job.unstored {
+		job.unstored[i].Spill.UnstoredBlock = nil
 	}
 }
 
@@ -59,8 +85,14 @@ func (s *grantSpills) hasWork() bool { return len(s.unstored)+len(s.finalWrites)
 // takeJob gets hasWaitingBlocks while the state has a spilled block.
 func (s *grantSpills) takeJob(hasWaitingBlocks bool) spillJob {
 	isNeeded := hasWaitingBlocks || s.hasWork()
-	job, count := spillJob{deletesAll: !isNeeded && !s.isDiskClean, unstored: s.unstored}, 0
-	for size := 0; count < len(s.finalWrites) && size < maxSpillSizePerJob; count++ {
+	job, count := spillJob{deletesAll: !isNeeded && !s.isDiskClean}, 0
+	for fileCount := 0; len(s.unstored) > 0 && fileCount < maxSpillFilesPerJob; s.unstored = s.unstored[1:] {
+		size := s.unstored[0].GetSize()
+		job.unstored, s.unstored[0] = append(job.unstored, s.unstored[0]), grantlog.Write{}
+		s.unstoredSize, fileCount = s.unstoredSize-size, fileCount+min(size, 1)
+	}
+	// A final write may still have its records in unstored.
+	for size := 0; len(s.unstored) == 0 && count < len(s.finalWrites) && size < maxSpillSizePerJob; count++ {
 		id := s.finalWrites[count].GetHistoryID()
 		if s.finalCounts[id]--; s.finalCounts[id] == 0 {
 			delete(s.finalCounts, id)
@@ -68,7 +100,7 @@ func (s *grantSpills) takeJob(hasWaitingBlocks bool) spillJob {
 		size += s.finalWrites[count].Spill.Size
 	}
 	job.finalWrites, s.finalWrites = slices.Clone(s.finalWrites[:count]), s.finalWrites[count:]
-	s.unstored, s.isDiskClean = nil, !isNeeded
+	s.isDiskClean = !isNeeded
 	return job
 }
 

@@ -1,6 +1,7 @@
 package regional
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -146,8 +147,10 @@ func TestGrantFromALostSpillIsListedWhileItIsHeld(t *testing.T) {
 	n := startStalledHistoryNode(t)
 	n.acquireLocalLocks(t, 100)
 	n.runTicks(2 * time.Second)
-	require.NoError(t, os.Remove(filepath.Join(n.archivePrefix+".waiting", "1")))
-	require.NoError(t, os.Remove(filepath.Join(n.archivePrefix+".waiting", "2")))
+	paths, err := filepath.Glob(filepath.Join(n.archivePrefix+".waiting", "[12]-*"))
+	require.NoError(t, err)
+	require.Len(t, paths, 2)
+	require.NoError(t, errors.Join(os.Remove(paths[0]), os.Remove(paths[1])))
 
 	// The first query arrives before the replica knows of the loss.
 	query := &meridianv1.HistoryQuery{Name: formatLongName(2), SinceUs: n.readWallClock().UnixMicro()}

@@ -410,6 +410,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Small namespaces took twice the documented memory](small-namespaces-took-whole-pages.md)
 - [A move after a clock setback gets a small token range](small-range-after-a-clock-setback.md)
 - [On a low disk, each small write deleted a whole segment](small-writes-emptied-a-history.md)
+- [A snapshot omitted the grants that the archive lacked](snapshot-omitted-unstored-grants.md)
 - [A snapshot was saved while the log was being read](snapshot-saved-during-a-log-read.md)
 - [A sole replica returned beside its clone](sole-replica-returned-beside-its-clone.md)
 - [A voter that led a log of its own took the cluster's groups](sole-voter-returns-after-a-restore.md)

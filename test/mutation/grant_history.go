@@ -5,11 +5,15 @@ func init() {
 	const recorder, retention = "regional/lockstate/grant_recorder.go", "regional/grant_retention.go"
 	unitTestMutations = append(unitTestMutations, []mutation{
 		{"GRANTS_AWAIT_COMMIT", recorder, "pending.lastIndex <= commitIndex && ", ""},
-		{"GRANTS_SPILLED", recorder, "work.Spills = recording.spillBlocks() //", "//"},
+		{"GRANTS_SPILLED", recorder, "work.Spills = append(work.Spills, recording.spillBlocks()...) //", "//"},
 		{"SPILLS_PRECEDE_READS", "regional/grant_spills.go", "return s.finalCounts[id] > 0", "return false"},
 		{"LOST_SPILL_RESCANS", "regional/grant_spills.go", "r.state.RestartGrantScan(id) //", "//"},
-		{"READS_AWAIT_SPILLED_SCAN", "regional/lockstate/grant_reads.go", " || pending.spill != nil && pending.spill.HasHeldRecords", ""},
-		{"SPILLS_KEEP_HELD_RECORDS", "regional/grantarchive/spills.go", "if len(write.HeldRecords) > 0 {", "if false {"},
+		{"READS_AWAIT_SPILLED_SCAN", "regional/lockstate/grant_reads.go", " || pending.spill != nil && pending.spill.HasHeldRecords()", ""},
+		{"SPILLS_KEEP_HELD_RECORDS", "regional/grantarchive/spills.go", "if write.Spill.HasHeldRecords() { //", "if false { //"},
+		{"SNAPSHOT_HAS_GRANTS", "regional/lockstate/grant_snapshots.go", "if s.version < unstoredGrantsVersion {", "if true {"},
+		{"SNAPSHOT_KEEPS_FINALITY", "regional/lockstate/grant_snapshots.go", "finality != nil || !r.isServed(pending) {", "false {"},
+		{"SNAPSHOT_HAS_UNSTORED_SPILLS", "regional/lockstate/grant_snapshots.go", "spill != nil && spill.UnstoredBlock != nil {", "false {"},
+		{"SNAPSHOT_HAS_QUEUED_GRANTS", "regional/replica.go", "CaptureSnapshot(r.grants.listQueuedWrites()...)", "CaptureSnapshot()"},
 		{"SPILLS_PRECEDE_LIMITS", "regional/grant_history.go", "if len(g.spills.finalWrites) == 0 {", "if true {"},
 		{"GRANTS_AWAIT_LEASE", recorder, " && pending.lastIndex <= t.shared.grants.leasedIndexes[t.Namespace.Policy]", ""},
 		{"FIRST_BLOCK_AWAITS_LEASE", "regional/grant_history.go", "stamp.UnleasedPolicies = 1<<lockstate.PolicyCount - 1 //", "//"},

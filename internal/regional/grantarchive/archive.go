@@ -37,9 +37,7 @@ type Archive struct {
 func New(pathPrefix string) *Archive {
 	return &Archive{
 		path: pathPrefix + ".sqlite", legacy: legacyImport{path: pathPrefix + ".db"}, maxImportCost: maxImportCost, isDiskLow: isDiskLow, getFreeSize: getFreeSize,
-		spills: spillFiles{
-			directory: pathPrefix + ".waiting", byHistory: map[grantlog.HistoryID]*spillQueue{}, withHeldRecords: map[*grantlog.Spill]spillFile{},
-		},
+		spills: spillFiles{directory: pathPrefix + ".waiting", byHistory: map[grantlog.HistoryID]*spillQueue{}},
 	}
 }
 

@@ -1,30 +1,28 @@
 package grantarchive
 
-// Each spilled block is a file in a directory beside the archive. Like the memory that they replace, those files
-// last only as long as the process, so they are not synced.
+// Each spilled block is a file in a directory beside the archive. A snapshot may name it, so it is synced, and stays
+// until the archive has its records.
 
 import (
 	"errors"
 	"fmt"
-	"hash/crc32"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 
 	"github.com/klauspost/compress/s2"
 
+	"github.com/cinderholt/meridian/internal/platform/vfs"
 	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional/grantlog"
 )
 
-// spillFiles lists the files of the spilled blocks.
+// spillFiles lists the files to which the size limits apply.
 type spillFiles struct {
-	directory  string
-	lastNumber int
-	byHistory  map[grantlog.HistoryID]*spillQueue
-	// withHeldRecords is in no queue, because no size limit applies to the records of held grants.
-	withHeldRecords map[*grantlog.Spill]spillFile
+	directory string
+	byHistory map[grantlog.HistoryID]*spillQueue
 }
 
 // spillQueue has the files of one history, oldest first.
@@ -34,18 +32,29 @@ type spillQueue struct {
 }
 
 type spillFile struct {
-	spill *grantlog.Spill
-	path  string
-	// recordsSize divides the content into Block.Records and HeldRecords. size is that of the file.
-	recordsSize int
-	size        uint64
-	checksum    uint32
+	path           string
+	sequence, size uint64
 }
 
-// removeOldestFile leaves a file that it cannot remove to DeleteSpills.
-func (q *spillQueue) removeOldestFile() {
-	_ = os.Remove(q.files[0].path)
-	q.files, q.size = q.files[1:], q.size-q.files[0].size
+// getPath includes the checksum, because the snapshot of another replica has sequence numbers of its own.
+func (s *spillFiles) getPath(spill *grantlog.Spill) string {
+	return filepath.Join(s.directory, fmt.Sprintf("%d-%08x", spill.Sequence, spill.Checksum))
+}
+
+// removeFile leaves a file that it cannot remove to DeleteSpills.
+func (s *spillFiles) removeFile(spill *grantlog.Spill) { _ = os.Remove(s.getPath(spill)) }
+
+func (q *spillQueue) popOldestPath() string {
+	oldest := q.files[0]
+	q.files, q.size = q.files[1:], q.size-oldest.size
+	return oldest.path
+}
+
+func (s *spillFiles) writeFile(write *grantlog.Write) error {
+	if err := os.MkdirAll(s.directory, 0o700); err != nil {
+		return err
+	}
+	return vfs.WriteFileAtomically(s.getPath(write.Spill), s2.Encode(nil, slices.Concat(write.Block.Records, write.HeldRecords)))
 }
 
 // PutSpill implements grantlog.Archive. Beyond the history's size limit, it deletes the oldest spills.
@@ -53,65 +62,76 @@ func (a *Archive) PutSpill(write *grantlog.Write) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	spills, id := &a.spills, write.GetHistoryID()
-	content := s2.Encode(nil, slices.Concat(write.Block.Records, write.HeldRecords))
-	spills.lastNumber++
-	path := filepath.Join(spills.directory, strconv.Itoa(spills.lastNumber))
-	if err := errors.Join(os.MkdirAll(spills.directory, 0o700), os.WriteFile(path, content, 0o600)); err != nil {
-		return err
+	if write.GetSize() > 0 {
+		if err := spills.writeFile(write); err != nil {
+			return err
+		}
 	}
-	file := spillFile{write.Spill, path, len(write.Block.Records), uint64(len(content)), crc32.Checksum(content, checksumTable)}
-	if len(write.HeldRecords) > 0 { // Guard SPILLS_KEEP_HELD_RECORDS.
-		spills.withHeldRecords[write.Spill] = file
+	if write.Spill.HasHeldRecords() { // Guard SPILLS_KEEP_HELD_RECORDS.
 		return nil
 	}
-	queue := spills.byHistory[id]
+	queue, path := spills.byHistory[id], spills.getPath(write.Spill)
 	if queue == nil {
 		queue = &spillQueue{}
 		spills.byHistory[id] = queue
 	}
-	maxSize, size := protocol.GetHistorySize(write.Settings), file.size
-	if a.isDiskLow(a.path) {
+	if count := len(queue.files); count > 0 && queue.files[count-1].sequence >= write.Spill.Sequence { // A rollback has restored it.
+		return nil
+	}
+	info, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) { // TakeSpill reports that, unless the archive has the records by then.
+		return nil
+	} else if err != nil {
+		return err
+	}
+	maxSize, size := protocol.GetHistorySize(write.Settings), uint64(info.Size())
+	if write.GetSize() > 0 && a.isDiskLow(a.path) {
 		maxSize = min(maxSize, max(queue.size-min(size, queue.size), minGrownSize))
 	}
-	queue.files = append(queue.files, file)
+	queue.files = append(queue.files, spillFile{path, write.Spill.Sequence, size})
 	for queue.size += size; queue.size-queue.files[0].size >= maxSize; {
-		queue.removeOldestFile()
+		_ = os.Remove(queue.popOldestPath())
 	}
 	return nil
 }
 
 // TakeSpill implements grantlog.Archive. It also deletes the earlier spills of that history, whose blocks were discarded.
 func (a *Archive) TakeSpill(write *grantlog.Write) error {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	queue := a.spills.byHistory[write.GetHistoryID()]
-	for queue != nil && len(queue.files) > 0 && queue.files[0].spill.Sequence < write.Spill.Sequence {
-		queue.removeOldestFile()
-	}
-	file, hasHeldRecords := a.spills.withHeldRecords[write.Spill]
-	switch {
-	case hasHeldRecords:
-		delete(a.spills.withHeldRecords, write.Spill)
-		defer func() { _ = os.Remove(file.path) }()
-	case queue != nil && len(queue.files) > 0 && queue.files[0].spill == write.Spill:
-		file = queue.files[0]
-		defer queue.removeOldestFile()
-	default:
-		return fmt.Errorf("the records of namespace %s up to revision %d were not kept while they waited for its secondary", write.Namespace, write.Block.Last)
-	}
-	content, err := os.ReadFile(file.path)
-	if err != nil {
+	content, err := a.readSpill(write)
+	if errors.Is(err, fs.ErrNotExist) {
+		return a.skipStoredSpill(write)
+	} else if err != nil {
 		return err
 	}
-	if crc32.Checksum(content, checksumTable) != file.checksum {
-		return fmt.Errorf("%s is damaged", file.path)
-	}
 	data, err := s2.Decode(nil, content)
-	if err != nil {
-		return fmt.Errorf("%s: %w", file.path, err)
+	if spill := write.Spill; err != nil || len(data) != spill.Size || grantlog.ComputeSpillChecksum(data, nil) != spill.Checksum {
+		return fmt.Errorf("%s is damaged", a.spills.getPath(spill))
 	}
 	write.Block = grantlog.CopyBlockHeader(write.Block)
-	write.Block.Records, write.HeldRecords = data[:file.recordsSize], data[file.recordsSize:]
+	write.Block.Records, write.HeldRecords = data[:write.Spill.RecordsSize], data[write.Spill.RecordsSize:]
+	return nil
+}
+
+func (a *Archive) readSpill(write *grantlog.Write) ([]byte, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	queue, path := a.spills.byHistory[write.GetHistoryID()], a.spills.getPath(write.Spill)
+	for queue != nil && len(queue.files) > 0 && queue.files[0].sequence <= write.Spill.Sequence {
+		if oldestPath := queue.popOldestPath(); oldestPath != path {
+			_ = os.Remove(oldestPath)
+		}
+	}
+	return os.ReadFile(path)
+}
+
+// skipStoredSpill empties the range of write if the archive has it, as after a restart from an earlier snapshot.
+func (a *Archive) skipStoredSpill(write *grantlog.Write) error {
+	var isStored bool
+	err := a.viewHistory(write.GetHistoryID(), func(h *history) { isStored = len(h.listMissing(write.Block.After, write.Block.Last)) == 0 })
+	if err != nil || !isStored || write.Spill.HasHeldRecords() || write.Block.Last == write.Block.After {
+		return errors.Join(err, fmt.Errorf("the records of namespace %s up to revision %d were not kept while they waited for its secondary", write.Namespace, write.Block.Last))
+	}
+	write.Block = &peerpb.GrantBlock{After: write.Block.Last, Last: write.Block.Last}
 	return nil
 }
 
@@ -120,6 +140,5 @@ func (a *Archive) DeleteSpills() error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	clear(a.spills.byHistory)
-	clear(a.spills.withHeldRecords)
 	return os.RemoveAll(a.spills.directory)
 }

@@ -27,8 +27,9 @@ func putSpills(t *testing.T, archive *Archive, settings *meridianv1.HistorySetti
 		}
 		writes = append(writes, grantlog.Write{
 			Namespace: "books", Settings: settings, Block: &peerpb.GrantBlock{Last: int64(index), Records: data[:recordsSize]}, HeldRecords: data[recordsSize:],
-			Spill: &grantlog.Spill{Sequence: uint64(index), Size: spillSize},
+			Spill: grantlog.NewSpill(data[:recordsSize], data[recordsSize:]),
 		})
+		writes[index].Spill.Sequence = uint64(index)
 		require.NoError(t, archive.PutSpill(&writes[index]))
 	}
 	return writes
@@ -41,6 +42,7 @@ func takeSpill(t *testing.T, archive *Archive, expected grantlog.Write) error {
 	if err == nil {
 		require.True(t, expected.Block.EqualVT(write.Block))
 		require.Equal(t, expected.HeldRecords, write.HeldRecords)
+		archive.spills.removeFile(write.Spill) // Write would reject the random records.
 	}
 	return err
 }
@@ -81,7 +83,7 @@ func TestDamagedOrDiscardedSpillAffectsNoOther(t *testing.T) {
 	prefix := filepath.Join(t.TempDir(), "history")
 	archive := New(prefix)
 	writes := putSpills(t, archive, &meridianv1.HistorySettings{}, 4)
-	path := filepath.Join(archive.spills.directory, "2")
+	path := archive.spills.getPath(writes[1].Spill)
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	content[100]++

@@ -44,6 +44,11 @@ func (a *Archive) Write(writes []grantlog.Write, now int64) error {
 	if errors.Is(err, grantlog.ErrCorrupt) { // The new file takes them, because no other replica may have them. Guard WRITE_OUTLASTS_DAMAGE.
 		err = errors.Join(err, a.runTransaction(insertWrites))
 	}
+	for i := range writes {
+		if err == nil && writes[i].Spill != nil {
+			a.spills.removeFile(writes[i].Spill)
+		}
+	}
 	return err
 }
 

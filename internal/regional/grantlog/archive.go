@@ -3,6 +3,7 @@ package grantlog
 import (
 	"encoding/base64"
 	"fmt"
+	"hash/crc32"
 	"strings"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -30,8 +31,10 @@ type Archive interface {
 	// AnswerFetch returns nil for a probe of ranges in which it has nothing.
 	AnswerFetch(fetch *peerpb.GrantFetch) (*peerpb.GrantFetchReply, error)
 	// PutSpill keeps the records of a write that is not final yet. No read shows them.
+	// A write without records names a spill that an earlier process may have kept.
 	PutSpill(write *Write) error
 	// TakeSpill returns those records to a write with the same Spill. The writes of a history must keep their order.
+	// Write then deletes the spill.
 	TakeSpill(write *Write) error
 	// DeleteSpills also deletes those of an earlier process.
 	DeleteSpills() error
@@ -110,14 +113,32 @@ type Write struct {
 // GetHistoryID returns the history that w belongs to.
 func (w *Write) GetHistoryID() HistoryID { return NewHistoryID(w.Namespace, w.Settings) }
 
+// GetSize returns the size of the records that w has in memory.
+func (w *Write) GetSize() int { return len(w.Block.Records) + len(w.HeldRecords) }
+
 // Spill stands for the records of a block that have left the memory before it was final.
 type Spill struct {
-	// Sequence rises with each spill of a replica. Size is that of the records.
+	// Sequence rises with each spill of a replica.
 	Sequence uint64
-	Size     int
-	// HasHeldRecords is set if those include Write.HeldRecords.
-	HasHeldRecords bool
+	// Size and Checksum are those of Block.Records, which have RecordsSize, followed by HeldRecords.
+	Size, RecordsSize int
+	Checksum          uint32
+	// UnstoredBlock has the records until the disk has them. Only the replica's loop uses it.
+	UnstoredBlock *peerpb.GrantBlock
 }
+
+// NewSpill returns a spill without a sequence number.
+func NewSpill(records, heldRecords []byte) *Spill {
+	return &Spill{Size: len(records) + len(heldRecords), RecordsSize: len(records), Checksum: ComputeSpillChecksum(records, heldRecords)}
+}
+
+// ComputeSpillChecksum returns the same for each division of the bytes into records and heldRecords.
+func ComputeSpillChecksum(records, heldRecords []byte) uint32 {
+	return crc32.Update(crc32.ChecksumIEEE(records), crc32.IEEETable, heldRecords)
+}
+
+// HasHeldRecords reports whether the spill includes Write.HeldRecords.
+func (s *Spill) HasHeldRecords() bool { return s.Size > s.RecordsSize }
 
 // CopyBlockHeader returns block without its records.
 func CopyBlockHeader(block *peerpb.GrantBlock) *peerpb.GrantBlock {

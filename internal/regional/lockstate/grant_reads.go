@@ -116,7 +116,7 @@ func (r *grantRecorder) takeReadyReads(context *Context, ready []*HistoryRead) [
 }
 
 func hasHeldRecords(pending pendingBlock) bool {
-	return len(pending.heldRecords) > 0 || pending.spill != nil && pending.spill.HasHeldRecords // Guard READS_AWAIT_SPILLED_SCAN.
+	return len(pending.heldRecords) > 0 || pending.spill != nil && pending.spill.HasHeldRecords() // Guard READS_AWAIT_SPILLED_SCAN.
 }
 
 // IsOverdue reports whether the gateway will soon give the request up.

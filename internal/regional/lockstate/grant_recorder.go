@@ -50,6 +50,8 @@ type grantRecording struct {
 	pendingSize   int
 	// spillCount counts the closed blocks with a spill.
 	spillCount int
+	// restoredSpills are those that a snapshot has named.
+	restoredSpills []grantlog.Write
 	// hasReads is set while any recorder may have reads.
 	hasReads bool
 	// hasFullBlock is set if the entry in progress has filled an open block.
@@ -391,6 +393,7 @@ func (s *State) CloseIdleBlocks() {
 type GrantWork struct {
 	Writes []grantlog.Write
 	// Spills are not final. Each is followed by a write with its Spill and without records, unless its block is discarded.
+	// One from a snapshot has no records either.
 	Spills  []grantlog.Write
 	Reads   []*HistoryRead
 	Started []StartedRecording
@@ -416,6 +419,7 @@ func (s *State) TakeGrantWork(context *Context, commitIndex uint64) (work GrantW
 		recording.pendingSize -= len(write.Block.Records) + len(write.HeldRecords)
 	}
 	work.Writes, work.Started, recording.finalWrites, recording.startedRecordings = recording.finalWrites, recording.startedRecordings, nil, nil
-	work.Spills = recording.spillBlocks() // Guard GRANTS_SPILLED.
+	work.Spills, recording.restoredSpills = recording.restoredSpills, nil
+	work.Spills = append(work.Spills, recording.spillBlocks()...) // Guard GRANTS_SPILLED.
 	return work
 }

@@ -27,7 +27,7 @@ func (recording *grantRecording) spillBlocks() (spills []grantlog.Write) {
 		for i := range r.closed {
 			pending := &r.closed[i]
 			if size := pending.getSize(); size > 0 {
-				pending.spill = &grantlog.Spill{Size: size, HasHeldRecords: len(pending.heldRecords) > 0}
+				pending.spill = grantlog.NewSpill(pending.block.Records, pending.heldRecords)
 				spills = append(spills, r.buildWrite(pending))
 				pending.block, pending.heldRecords = grantlog.CopyBlockHeader(pending.block), nil
 				r.closedSize, recording.pendingSize, recording.spillCount = r.closedSize-size, recording.pendingSize-size, recording.spillCount+1

@@ -23,6 +23,8 @@ type SnapshotDecoder struct {
 	owned    []*lockstore.Store
 	starts   []*statepb.TableStart
 	uncopied map[*lockstore.Store][]*statepb.UncopiedRecords
+	// unstoredGrants has the blocks of each history in order.
+	unstoredGrants []*statepb.UnstoredGrants
 	// pending is the start of a record whose end has not arrived.
 	pending []byte
 }
@@ -53,6 +55,8 @@ func (d *SnapshotDecoder) loadRecord(record *statepb.Record) (err error) {
 	case record.TableStart != nil:
 		d.table, err = d.startTable(record.TableStart)
 		return err
+	case record.UnstoredGrants != nil:
+		return d.loadUnstoredGrants(record.UnstoredGrants)
 	case d.table == nil:
 		return errors.New("a record precedes its table")
 	case record.UncopiedRecords != nil:
@@ -97,6 +101,7 @@ func (d *SnapshotDecoder) FinishState(now clock.Instant) (*State, error) {
 		}
 		s.mayNeedReclaim = s.mayNeedReclaim || table.HasEndedSessions()
 	}
+	s.restoreUnstoredGrants(d.unstoredGrants)
 	s.recountCapacity()
 	s.restorePendingTables()
 	return s, nil

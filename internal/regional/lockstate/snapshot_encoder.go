@@ -6,12 +6,14 @@ import (
 	"math"
 	"slices"
 
+	"github.com/cinderholt/meridian/internal/regional/grantlog"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
-// CaptureSnapshot returns a function that writes the current state, from any thread.
-func (s *State) CaptureSnapshot() func(io.Writer) error {
+// CaptureSnapshot returns a function that writes the current state, from any thread. It includes
+// the queuedWrites from TakeGrantWork that the archive may still lack.
+func (s *State) CaptureSnapshot(queuedWrites ...grantlog.Write) func(io.Writer) error {
 	header := &statepb.Header{Version: s.version, View: s.view, UnstableTermCount: s.unstableTermCount, LogId: s.logID, HistoryId: s.historyID}
 	header.TimeMs, header.GlobalLogTimeMs = uint64(s.clock.time.Milliseconds()), uint64(s.globalLogTime.Milliseconds())
 	header.WallTimeUs, header.ContinuedHistoryId = s.grants.wallTime, s.continuedHistoryID
@@ -35,6 +37,7 @@ func (s *State) CaptureSnapshot() func(io.Writer) error {
 			starts, captures = append(starts, encodeCopyStart(name, s.copies[name], version)), append(captures, version.records.Capture())
 		}
 	}
+	unstoredGrants := s.listUnstoredGrants(queuedWrites)
 	return func(destination io.Writer) error {
 		writer := &lockstore.RecordWriter{Destination: destination}
 		writer.WriteRecord(&statepb.Record{Header: header})
@@ -44,6 +47,9 @@ func (s *State) CaptureSnapshot() func(io.Writer) error {
 				writer.WriteRecord(&statepb.Record{UncopiedRecords: part})
 			}
 			lockstore.NewTableEncoder(captures[i], &lockstore.TableCapture{}).WriteRecords(writer, math.MaxInt)
+		}
+		for _, record := range unstoredGrants {
+			writer.WriteRecord(&statepb.Record{UnstoredGrants: record})
 		}
 		writer.Flush()
 		return writer.Err

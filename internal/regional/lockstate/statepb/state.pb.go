@@ -1472,8 +1472,10 @@ type Record struct {
 	InsertedWaiter *InsertedWaiter `protobuf:"bytes,14,opt,name=inserted_waiter,json=insertedWaiter,proto3" json:"inserted_waiter,omitempty"`
 	// Only in a snapshot, after a table_start. From version 7.
 	UncopiedRecords *UncopiedRecords `protobuf:"bytes,15,opt,name=uncopied_records,json=uncopiedRecords,proto3" json:"uncopied_records,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Only at the end of a snapshot. From version 7.
+	UnstoredGrants *UnstoredGrants `protobuf:"bytes,20,opt,name=unstored_grants,json=unstoredGrants,proto3" json:"unstored_grants,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -1611,6 +1613,214 @@ func (x *Record) GetUncopiedRecords() *UncopiedRecords {
 	return nil
 }
 
+func (x *Record) GetUnstoredGrants() *UnstoredGrants {
+	if x != nil {
+		return x.UnstoredGrants
+	}
+	return nil
+}
+
+// UnstoredGrants is a block of a history that the archive of the snapshot's writer may lack. It is no replicated state.
+type UnstoredGrants struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Settings  *v1.HistorySettings    `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	Block     *peerpb.GrantBlock     `protobuf:"bytes,3,opt,name=block,proto3" json:"block,omitempty"`
+	// Unset if the block is final.
+	Finality *GrantFinality `protobuf:"bytes,4,opt,name=finality,proto3" json:"finality,omitempty"`
+	// Set if the records of block are in a file of the snapshot's writer.
+	Spill         *GrantSpill `protobuf:"bytes,5,opt,name=spill,proto3" json:"spill,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnstoredGrants) Reset() {
+	*x = UnstoredGrants{}
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnstoredGrants) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnstoredGrants) ProtoMessage() {}
+
+func (x *UnstoredGrants) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnstoredGrants.ProtoReflect.Descriptor instead.
+func (*UnstoredGrants) Descriptor() ([]byte, []int) {
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *UnstoredGrants) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *UnstoredGrants) GetSettings() *v1.HistorySettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *UnstoredGrants) GetBlock() *peerpb.GrantBlock {
+	if x != nil {
+		return x.Block
+	}
+	return nil
+}
+
+func (x *UnstoredGrants) GetFinality() *GrantFinality {
+	if x != nil {
+		return x.Finality
+	}
+	return nil
+}
+
+func (x *UnstoredGrants) GetSpill() *GrantSpill {
+	if x != nil {
+		return x.Spill
+	}
+	return nil
+}
+
+// A block is final once a leader has had the lease at last_index or later, and the secondary has the changes up to dependency.
+type GrantFinality struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LastIndex     uint64                 `protobuf:"varint,1,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Dependency    uint64                 `protobuf:"varint,2,opt,name=dependency,proto3" json:"dependency,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GrantFinality) Reset() {
+	*x = GrantFinality{}
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrantFinality) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrantFinality) ProtoMessage() {}
+
+func (x *GrantFinality) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrantFinality.ProtoReflect.Descriptor instead.
+func (*GrantFinality) Descriptor() ([]byte, []int) {
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *GrantFinality) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *GrantFinality) GetDependency() uint64 {
+	if x != nil {
+		return x.Dependency
+	}
+	return 0
+}
+
+// GrantSpill has the fields of grantlog.Spill.
+type GrantSpill struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Size          uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	RecordsSize   uint64                 `protobuf:"varint,3,opt,name=records_size,json=recordsSize,proto3" json:"records_size,omitempty"`
+	Checksum      uint32                 `protobuf:"fixed32,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GrantSpill) Reset() {
+	*x = GrantSpill{}
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrantSpill) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrantSpill) ProtoMessage() {}
+
+func (x *GrantSpill) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrantSpill.ProtoReflect.Descriptor instead.
+func (*GrantSpill) Descriptor() ([]byte, []int) {
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *GrantSpill) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *GrantSpill) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *GrantSpill) GetRecordsSize() uint64 {
+	if x != nil {
+		return x.RecordsSize
+	}
+	return 0
+}
+
+func (x *GrantSpill) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
 // InsertedWaiter follows its predecessor in the lock's queue, or among its suspended waiters. It is the first if predecessor_session_id is 0.
 type InsertedWaiter struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -1623,7 +1833,7 @@ type InsertedWaiter struct {
 
 func (x *InsertedWaiter) Reset() {
 	*x = InsertedWaiter{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[15]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1845,7 @@ func (x *InsertedWaiter) String() string {
 func (*InsertedWaiter) ProtoMessage() {}
 
 func (x *InsertedWaiter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[15]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1858,7 @@ func (x *InsertedWaiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InsertedWaiter.ProtoReflect.Descriptor instead.
 func (*InsertedWaiter) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *InsertedWaiter) GetWaiter() *Waiter {
@@ -1689,7 +1899,7 @@ type TableHeader struct {
 
 func (x *TableHeader) Reset() {
 	*x = TableHeader{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[16]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1911,7 @@ func (x *TableHeader) String() string {
 func (*TableHeader) ProtoMessage() {}
 
 func (x *TableHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[16]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1924,7 @@ func (x *TableHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableHeader.ProtoReflect.Descriptor instead.
 func (*TableHeader) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TableHeader) GetAgeMs() uint64 {
@@ -1773,7 +1983,7 @@ type Header struct {
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[17]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1995,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[17]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +2008,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Header) GetVersion() uint32 {
@@ -1888,7 +2098,7 @@ type TableStart struct {
 
 func (x *TableStart) Reset() {
 	*x = TableStart{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[18]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +2110,7 @@ func (x *TableStart) String() string {
 func (*TableStart) ProtoMessage() {}
 
 func (x *TableStart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[18]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +2123,7 @@ func (x *TableStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableStart.ProtoReflect.Descriptor instead.
 func (*TableStart) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TableStart) GetNamespace() string {
@@ -1997,7 +2207,7 @@ type CopyStart struct {
 
 func (x *CopyStart) Reset() {
 	*x = CopyStart{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[19]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2219,7 @@ func (x *CopyStart) String() string {
 func (*CopyStart) ProtoMessage() {}
 
 func (x *CopyStart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[19]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2232,7 @@ func (x *CopyStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyStart.ProtoReflect.Descriptor instead.
 func (*CopyStart) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CopyStart) GetSecondaryId() uint64 {
@@ -2110,7 +2320,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[20]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2332,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[20]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2345,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Session) GetId() uint64 {
@@ -2333,7 +2543,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[21]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2345,7 +2555,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[21]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2358,7 +2568,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Lock) GetName() []byte {
@@ -2494,7 +2704,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[22]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2506,7 +2716,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[22]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2519,7 +2729,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Hold) GetEndAgeMs() uint64 {
@@ -2597,7 +2807,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[23]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2609,7 +2819,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[23]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2622,7 +2832,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Waiter) GetName() []byte {
@@ -2763,7 +2973,7 @@ type TableEnd struct {
 
 func (x *TableEnd) Reset() {
 	*x = TableEnd{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[24]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2775,7 +2985,7 @@ func (x *TableEnd) String() string {
 func (*TableEnd) ProtoMessage() {}
 
 func (x *TableEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[24]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2788,7 +2998,7 @@ func (x *TableEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableEnd.ProtoReflect.Descriptor instead.
 func (*TableEnd) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TableEnd) GetRevision() int64 {
@@ -2837,7 +3047,7 @@ var File_internal_regional_lockstate_statepb_state_proto protoreflect.FileDescri
 
 const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\n" +
-	"/internal/regional/lockstate/statepb/state.proto\x12\x12meridian.lockstate\x1a\x1fapi/meridian/v1/directory.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a#internal/protocol/peerpb/peer.proto\x1a(internal/protocol/peerpb/secondary.proto\"\xed\x01\n" +
+	"/internal/regional/lockstate/statepb/state.proto\x12\x12meridian.lockstate\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1dapi/meridian/v1/history.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a%internal/protocol/peerpb/grants.proto\x1a#internal/protocol/peerpb/peer.proto\x1a(internal/protocol/peerpb/secondary.proto\"\xed\x01\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.meridian.lockstate.CommandR\bcommands\x12)\n" +
@@ -2935,7 +3145,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"firstIndex\"A\n" +
 	"\bMoveStep\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x17\n" +
-	"\amove_id\x18\x02 \x01(\x04R\x06moveId\"\xe8\x06\n" +
+	"\amove_id\x18\x02 \x01(\x04R\x06moveId\"\xb5\a\n" +
 	"\x06Record\x122\n" +
 	"\x06header\x18\x01 \x01(\v2\x1a.meridian.lockstate.HeaderR\x06header\x12?\n" +
 	"\vtable_start\x18\x02 \x01(\v2\x1e.meridian.lockstate.TableStartR\n" +
@@ -2953,7 +3163,26 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\fcleared_lock\x18\f \x01(\tR\vclearedLock\x12A\n" +
 	"\x0eremoved_waiter\x18\r \x01(\v2\x1a.meridian.lockstate.WaiterR\rremovedWaiter\x12K\n" +
 	"\x0finserted_waiter\x18\x0e \x01(\v2\".meridian.lockstate.InsertedWaiterR\x0einsertedWaiter\x12N\n" +
-	"\x10uncopied_records\x18\x0f \x01(\v2#.meridian.lockstate.UncopiedRecordsR\x0funcopiedRecords\"\xb0\x01\n" +
+	"\x10uncopied_records\x18\x0f \x01(\v2#.meridian.lockstate.UncopiedRecordsR\x0funcopiedRecords\x12K\n" +
+	"\x0funstored_grants\x18\x14 \x01(\v2\".meridian.lockstate.UnstoredGrantsR\x0eunstoredGrants\"\x8e\x02\n" +
+	"\x0eUnstoredGrants\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x128\n" +
+	"\bsettings\x18\x02 \x01(\v2\x1c.meridian.v1.HistorySettingsR\bsettings\x12/\n" +
+	"\x05block\x18\x03 \x01(\v2\x19.meridian.peer.GrantBlockR\x05block\x12=\n" +
+	"\bfinality\x18\x04 \x01(\v2!.meridian.lockstate.GrantFinalityR\bfinality\x124\n" +
+	"\x05spill\x18\x05 \x01(\v2\x1e.meridian.lockstate.GrantSpillR\x05spill\"N\n" +
+	"\rGrantFinality\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x01 \x01(\x04R\tlastIndex\x12\x1e\n" +
+	"\n" +
+	"dependency\x18\x02 \x01(\x04R\n" +
+	"dependency\"{\n" +
+	"\n" +
+	"GrantSpill\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\x12!\n" +
+	"\frecords_size\x18\x03 \x01(\x04R\vrecordsSize\x12\x1a\n" +
+	"\bchecksum\x18\x04 \x01(\aR\bchecksum\"\xb0\x01\n" +
 	"\x0eInsertedWaiter\x122\n" +
 	"\x06waiter\x18\x01 \x01(\v2\x1a.meridian.lockstate.WaiterR\x06waiter\x124\n" +
 	"\x16predecessor_session_id\x18\x02 \x01(\x06R\x14predecessorSessionId\x124\n" +
@@ -3116,7 +3345,7 @@ func file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_regional_lockstate_statepb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_regional_lockstate_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_regional_lockstate_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_regional_lockstate_statepb_state_proto_goTypes = []any{
 	(TermEvent)(0),                // 0: meridian.lockstate.TermEvent
 	(AcquisitionState)(0),         // 1: meridian.lockstate.AcquisitionState
@@ -3135,33 +3364,38 @@ var file_internal_regional_lockstate_statepb_state_proto_goTypes = []any{
 	(*TombstoneTrim)(nil),         // 14: meridian.lockstate.TombstoneTrim
 	(*MoveStep)(nil),              // 15: meridian.lockstate.MoveStep
 	(*Record)(nil),                // 16: meridian.lockstate.Record
-	(*InsertedWaiter)(nil),        // 17: meridian.lockstate.InsertedWaiter
-	(*TableHeader)(nil),           // 18: meridian.lockstate.TableHeader
-	(*Header)(nil),                // 19: meridian.lockstate.Header
-	(*TableStart)(nil),            // 20: meridian.lockstate.TableStart
-	(*CopyStart)(nil),             // 21: meridian.lockstate.CopyStart
-	(*Session)(nil),               // 22: meridian.lockstate.Session
-	(*Lock)(nil),                  // 23: meridian.lockstate.Lock
-	(*Hold)(nil),                  // 24: meridian.lockstate.Hold
-	(*Waiter)(nil),                // 25: meridian.lockstate.Waiter
-	(*TableEnd)(nil),              // 26: meridian.lockstate.TableEnd
-	(*peerpb.Batch)(nil),          // 27: meridian.peer.Batch
-	(*v1.Directory)(nil),          // 28: meridian.v1.Directory
-	(*peerpb.DirectoryDelta)(nil), // 29: meridian.peer.DirectoryDelta
-	(*peerpb.ImportChunk)(nil),    // 30: meridian.peer.ImportChunk
-	(*peerpb.CopyChunk)(nil),      // 31: meridian.peer.CopyChunk
-	(*peerpb.CopyReply)(nil),      // 32: meridian.peer.CopyReply
-	(*peerpb.ImportReply)(nil),    // 33: meridian.peer.ImportReply
+	(*UnstoredGrants)(nil),        // 17: meridian.lockstate.UnstoredGrants
+	(*GrantFinality)(nil),         // 18: meridian.lockstate.GrantFinality
+	(*GrantSpill)(nil),            // 19: meridian.lockstate.GrantSpill
+	(*InsertedWaiter)(nil),        // 20: meridian.lockstate.InsertedWaiter
+	(*TableHeader)(nil),           // 21: meridian.lockstate.TableHeader
+	(*Header)(nil),                // 22: meridian.lockstate.Header
+	(*TableStart)(nil),            // 23: meridian.lockstate.TableStart
+	(*CopyStart)(nil),             // 24: meridian.lockstate.CopyStart
+	(*Session)(nil),               // 25: meridian.lockstate.Session
+	(*Lock)(nil),                  // 26: meridian.lockstate.Lock
+	(*Hold)(nil),                  // 27: meridian.lockstate.Hold
+	(*Waiter)(nil),                // 28: meridian.lockstate.Waiter
+	(*TableEnd)(nil),              // 29: meridian.lockstate.TableEnd
+	(*peerpb.Batch)(nil),          // 30: meridian.peer.Batch
+	(*v1.Directory)(nil),          // 31: meridian.v1.Directory
+	(*peerpb.DirectoryDelta)(nil), // 32: meridian.peer.DirectoryDelta
+	(*peerpb.ImportChunk)(nil),    // 33: meridian.peer.ImportChunk
+	(*peerpb.CopyChunk)(nil),      // 34: meridian.peer.CopyChunk
+	(*peerpb.CopyReply)(nil),      // 35: meridian.peer.CopyReply
+	(*v1.HistorySettings)(nil),    // 36: meridian.v1.HistorySettings
+	(*peerpb.GrantBlock)(nil),     // 37: meridian.peer.GrantBlock
+	(*peerpb.ImportReply)(nil),    // 38: meridian.peer.ImportReply
 }
 var file_internal_regional_lockstate_statepb_state_proto_depIdxs = []int32{
 	3,  // 0: meridian.lockstate.Entry.commands:type_name -> meridian.lockstate.Command
-	27, // 1: meridian.lockstate.Command.batch:type_name -> meridian.peer.Batch
-	28, // 2: meridian.lockstate.Command.apply_view:type_name -> meridian.v1.Directory
-	29, // 3: meridian.lockstate.Command.apply_view_delta:type_name -> meridian.peer.DirectoryDelta
+	30, // 1: meridian.lockstate.Command.batch:type_name -> meridian.peer.Batch
+	31, // 2: meridian.lockstate.Command.apply_view:type_name -> meridian.v1.Directory
+	32, // 3: meridian.lockstate.Command.apply_view_delta:type_name -> meridian.peer.DirectoryDelta
 	7,  // 4: meridian.lockstate.Command.expire:type_name -> meridian.lockstate.SessionList
 	7,  // 5: meridian.lockstate.Command.disconnect:type_name -> meridian.lockstate.SessionList
 	15, // 6: meridian.lockstate.Command.freeze:type_name -> meridian.lockstate.MoveStep
-	30, // 7: meridian.lockstate.Command.import_chunk:type_name -> meridian.peer.ImportChunk
+	33, // 7: meridian.lockstate.Command.import_chunk:type_name -> meridian.peer.ImportChunk
 	0,  // 8: meridian.lockstate.Command.term_event:type_name -> meridian.lockstate.TermEvent
 	15, // 9: meridian.lockstate.Command.ownership_release:type_name -> meridian.lockstate.MoveStep
 	15, // 10: meridian.lockstate.Command.unfreeze:type_name -> meridian.lockstate.MoveStep
@@ -3171,38 +3405,43 @@ var file_internal_regional_lockstate_statepb_state_proto_depIdxs = []int32{
 	10, // 14: meridian.lockstate.Command.end_retention:type_name -> meridian.lockstate.GrantList
 	12, // 15: meridian.lockstate.Command.record_election_sets:type_name -> meridian.lockstate.ElectionSetList
 	10, // 16: meridian.lockstate.Command.set_validity_end:type_name -> meridian.lockstate.GrantList
-	31, // 17: meridian.lockstate.Command.copy_chunk:type_name -> meridian.peer.CopyChunk
+	34, // 17: meridian.lockstate.Command.copy_chunk:type_name -> meridian.peer.CopyChunk
 	4,  // 18: meridian.lockstate.Command.acknowledge_copies:type_name -> meridian.lockstate.CopyReplyList
-	32, // 19: meridian.lockstate.CopyReplyList.replies:type_name -> meridian.peer.CopyReply
-	32, // 20: meridian.lockstate.CopyReplyList.stalled_copies:type_name -> meridian.peer.CopyReply
+	35, // 19: meridian.lockstate.CopyReplyList.replies:type_name -> meridian.peer.CopyReply
+	35, // 20: meridian.lockstate.CopyReplyList.stalled_copies:type_name -> meridian.peer.CopyReply
 	6,  // 21: meridian.lockstate.UncopiedRecords.backlog:type_name -> meridian.lockstate.CopyBacklog
-	31, // 22: meridian.lockstate.UncopiedRecords.chunk:type_name -> meridian.peer.CopyChunk
+	34, // 22: meridian.lockstate.UncopiedRecords.chunk:type_name -> meridian.peer.CopyChunk
 	9,  // 23: meridian.lockstate.AcquisitionList.acquisitions:type_name -> meridian.lockstate.Acquisition
 	11, // 24: meridian.lockstate.GrantList.grants:type_name -> meridian.lockstate.Grant
 	13, // 25: meridian.lockstate.ElectionSetList.sets:type_name -> meridian.lockstate.ElectionSet
-	19, // 26: meridian.lockstate.Record.header:type_name -> meridian.lockstate.Header
-	20, // 27: meridian.lockstate.Record.table_start:type_name -> meridian.lockstate.TableStart
-	22, // 28: meridian.lockstate.Record.session:type_name -> meridian.lockstate.Session
-	23, // 29: meridian.lockstate.Record.lock:type_name -> meridian.lockstate.Lock
-	25, // 30: meridian.lockstate.Record.waiter:type_name -> meridian.lockstate.Waiter
-	26, // 31: meridian.lockstate.Record.table_end:type_name -> meridian.lockstate.TableEnd
-	18, // 32: meridian.lockstate.Record.table_header:type_name -> meridian.lockstate.TableHeader
+	22, // 26: meridian.lockstate.Record.header:type_name -> meridian.lockstate.Header
+	23, // 27: meridian.lockstate.Record.table_start:type_name -> meridian.lockstate.TableStart
+	25, // 28: meridian.lockstate.Record.session:type_name -> meridian.lockstate.Session
+	26, // 29: meridian.lockstate.Record.lock:type_name -> meridian.lockstate.Lock
+	28, // 30: meridian.lockstate.Record.waiter:type_name -> meridian.lockstate.Waiter
+	29, // 31: meridian.lockstate.Record.table_end:type_name -> meridian.lockstate.TableEnd
+	21, // 32: meridian.lockstate.Record.table_header:type_name -> meridian.lockstate.TableHeader
 	13, // 33: meridian.lockstate.Record.election_set:type_name -> meridian.lockstate.ElectionSet
 	11, // 34: meridian.lockstate.Record.removed_grant:type_name -> meridian.lockstate.Grant
-	25, // 35: meridian.lockstate.Record.removed_waiter:type_name -> meridian.lockstate.Waiter
-	17, // 36: meridian.lockstate.Record.inserted_waiter:type_name -> meridian.lockstate.InsertedWaiter
+	28, // 35: meridian.lockstate.Record.removed_waiter:type_name -> meridian.lockstate.Waiter
+	20, // 36: meridian.lockstate.Record.inserted_waiter:type_name -> meridian.lockstate.InsertedWaiter
 	5,  // 37: meridian.lockstate.Record.uncopied_records:type_name -> meridian.lockstate.UncopiedRecords
-	25, // 38: meridian.lockstate.InsertedWaiter.waiter:type_name -> meridian.lockstate.Waiter
-	28, // 39: meridian.lockstate.Header.view:type_name -> meridian.v1.Directory
-	33, // 40: meridian.lockstate.TableStart.import_progress:type_name -> meridian.peer.ImportReply
-	21, // 41: meridian.lockstate.TableStart.copy:type_name -> meridian.lockstate.CopyStart
-	24, // 42: meridian.lockstate.Lock.hold:type_name -> meridian.lockstate.Hold
-	1,  // 43: meridian.lockstate.Waiter.state:type_name -> meridian.lockstate.AcquisitionState
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	17, // 38: meridian.lockstate.Record.unstored_grants:type_name -> meridian.lockstate.UnstoredGrants
+	36, // 39: meridian.lockstate.UnstoredGrants.settings:type_name -> meridian.v1.HistorySettings
+	37, // 40: meridian.lockstate.UnstoredGrants.block:type_name -> meridian.peer.GrantBlock
+	18, // 41: meridian.lockstate.UnstoredGrants.finality:type_name -> meridian.lockstate.GrantFinality
+	19, // 42: meridian.lockstate.UnstoredGrants.spill:type_name -> meridian.lockstate.GrantSpill
+	28, // 43: meridian.lockstate.InsertedWaiter.waiter:type_name -> meridian.lockstate.Waiter
+	31, // 44: meridian.lockstate.Header.view:type_name -> meridian.v1.Directory
+	38, // 45: meridian.lockstate.TableStart.import_progress:type_name -> meridian.peer.ImportReply
+	24, // 46: meridian.lockstate.TableStart.copy:type_name -> meridian.lockstate.CopyStart
+	27, // 47: meridian.lockstate.Lock.hold:type_name -> meridian.lockstate.Hold
+	1,  // 48: meridian.lockstate.Waiter.state:type_name -> meridian.lockstate.AcquisitionState
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_regional_lockstate_statepb_state_proto_init() }
@@ -3236,14 +3475,14 @@ func file_internal_regional_lockstate_statepb_state_proto_init() {
 		(*Command_AcknowledgeCopies)(nil),
 		(*Command_CreateTables)(nil),
 	}
-	file_internal_regional_lockstate_statepb_state_proto_msgTypes[17].OneofWrappers = []any{}
+	file_internal_regional_lockstate_statepb_state_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_regional_lockstate_statepb_state_proto_rawDesc), len(file_internal_regional_lockstate_statepb_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
