@@ -77,7 +77,9 @@ func (a *Archive) AnswerFetch(fetch *peerpb.GrantFetch) (*peerpb.GrantFetchReply
 		}
 		for _, segment := range slices.Backward(segments) {
 			block := encodeBlock(segment, h.listRecords(segment))
-			block.Records = s2.Encode(nil, block.Records)
+			if block.Records = s2.Encode(nil, block.Records); h.TrimmedRevision > 0 && block.After == h.TrimmedRevision {
+				block.GapCause = h.TrimCause // The recipient would otherwise report the deleted records as not replicated.
+			}
 			reply.Blocks = append(reply.Blocks, block)
 		}
 	})

@@ -74,3 +74,18 @@ func TestHistoriesOfTwoLogsAreSeparate(t *testing.T) {
 	require.NoError(t, archive.Write([]grantlog.Write{write}, getTime(0)))
 	require.Len(t, listRecords(t, archive, m.revision, &meridianv1.ListQuery{}), 1, "only a gap")
 }
+
+func TestFetchedHistoryKeepsTheCauseOfItsDeletions(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	m := newModel(random, 5000)
+	for name, low := range listLowLimits(m) {
+		source, destination := newTestArchive(t), newTestArchive(t)
+		require.NoError(t, source.Write(m.buildWrites(random), getTime(0)))
+		enforceLimits(t, source, low, getTime(m.revision))
+		fetchMissing(t, m, source, destination)
+
+		expected, gaps := m.requireSound(t, source), m.requireSound(t, destination)
+		require.Len(t, gaps, 1, name)
+		require.Equal(t, expected[0].GapCause, gaps[0].GapCause, name)
+	}
+}
