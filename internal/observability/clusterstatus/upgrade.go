@@ -49,23 +49,30 @@ type upgradeProgress struct {
 	// latestVersion is the highest format of the global log that any node reads.
 	latestVersion                                 uint32
 	outdatedNodes, silentMembers, deferringGroups []string
+	// upgradingGroups may have raised their formats: one replica has agreed to that, and none is known to be outdated.
+	upgradingGroups []string
 }
 
 func (o *observation) getUpgradeProgress() (progress upgradeProgress) {
 	for _, status := range o.statuses {
 		progress.latestVersion = max(progress.latestVersion, status.LatestClusterVersion)
 	}
+	hasOutdatedReplica := map[string]bool{}
 	for _, target := range listTargets(o.gateway) {
 		switch status := o.statuses[target]; {
 		case status == nil && o.isAwaitedByUpgrade(target):
 			progress.silentMembers = append(progress.silentMembers, target.node)
 		case status != nil && status.LatestClusterVersion < progress.latestVersion:
 			progress.outdatedNodes = append(progress.outdatedNodes, target.node)
+			hasOutdatedReplica[target.group] = true
 		case status.GetDefersUpgrade():
 			progress.deferringGroups = append(progress.deferringGroups, target.group)
+		case status != nil && target.role == meridianv1.Role_ROLE_REPLICA:
+			progress.upgradingGroups = append(progress.upgradingGroups, target.group)
 		}
 	}
-	for _, names := range []*[]string{&progress.outdatedNodes, &progress.silentMembers, &progress.deferringGroups} {
+	progress.upgradingGroups = slices.DeleteFunc(progress.upgradingGroups, func(group string) bool { return hasOutdatedReplica[group] })
+	for _, names := range []*[]string{&progress.outdatedNodes, &progress.silentMembers, &progress.deferringGroups, &progress.upgradingGroups} {
 		slices.Sort(*names)
 		*names = slices.Compact(*names)
 	}
@@ -142,6 +149,9 @@ func (f *UpgradeFinisher) AdvanceUpgrade(ctx context.Context, source Source) (pe
 		return "", nil
 	case progress.describeBlocker() != "" && f.hasStarted:
 		return "the rest of the upgrade; some groups may have the new format, so no node can go back, but " + progress.describeBlocker(), nil
+	case progress.describeBlocker() != "" && len(progress.upgradingGroups) > 0:
+		return "", fmt.Errorf("%w: the upgrade cannot finish, because %s; no node can go back, because these groups may already have the new format: %s",
+			clientcore.ErrFailedPrecondition, progress.describeBlocker(), strings.Join(progress.upgradingGroups, ", "))
 	case progress.describeBlocker() != "":
 		return "", fmt.Errorf("%w: the upgrade cannot finish, because %s", clientcore.ErrFailedPrecondition, progress.describeBlocker())
 	}
