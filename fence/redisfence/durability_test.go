@@ -26,6 +26,7 @@ func TestServerThatLosesMarksInACrashIsRejected(t *testing.T) {
 				"new": {Token: 1}, "1": {Token: 2}, "2": {Token: 3, Shared: true}, "4": {Token: 3, Permits: 2, Slot: 1},
 			} {
 				require.ErrorContains(t, f.advanceClaim(lock, claim), name+" ("+value+") must be", lock)
+				require.ErrorContains(t, f.advanceClaim(lock, claim), "stop all former holders", lock)
 				require.NoError(t, redisfence.AdvanceClaim(t.Context(), redisfence.AllowMarkLoss(f.client), []string{lock}, claim))
 			}
 			require.ErrorIs(t, f.appendToken(1, "1"), fence.ErrStaleToken)

@@ -105,7 +105,8 @@ do
     if type(persistence) ~= 'string' then
       return 'the fence needs the command INFO, to read appendonly'
     elseif not string.find(persistence, 'aof_enabled:1', 1, true) then
-      return 'appendonly (no) must be yes, or a crash loses marks; run CONFIG SET appendonly yes, wait for the rewrite, ' ..
+      return 'appendonly (no) must be yes, or a crash loses marks; if the server has restarted with that setting, ' ..
+        'first stop all former holders; run CONFIG SET appendonly yes, wait for the rewrite, ' ..
         'and only then change the configuration file, because a start without an append-only file discards all keys'
     end
     local replication = redis.call('INFO', 'replication')
@@ -117,7 +118,8 @@ do
       for name, expected in pairs({ appendfsync = 'always', ['no-appendfsync-on-rewrite'] = 'no' }) do
         local value = string.match(' ' .. sync_settings, ' ' .. string.gsub(name, '%-', '%%-') .. ' (%S+)') or 'unknown'
         if value ~= expected then
-          return string.format('%s (%s) must be %s, or a crash loses marks', name, value, expected)
+          return string.format('%s (%s) must be %s, or a crash loses marks; if the server has crashed with that setting, ' ..
+            'first stop all former holders', name, value, expected)
         end
       end
     end
