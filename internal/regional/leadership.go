@@ -32,7 +32,7 @@ type proposal struct {
 
 // leadership is what a replica keeps only for one term as leader.
 type leadership struct {
-	startedAt clock.Instant
+	startedAt, tickedAt clock.Instant
 
 	// version is the format version of the state after the last proposed entry.
 	version        uint32
@@ -101,6 +101,9 @@ func (r *Replica) queueCommand(command *statepb.Command) {
 	r.leadership.pendingSize += command.SizeVT()
 }
 
+// maxTickInterval is the time between two ticks above which the leader counts as paused.
+const maxTickInterval = 150 * time.Millisecond
+
 func (r *Replica) tickLeadership(now clock.Instant) {
 	leader := r.leadership
 	// Renewals share one confirmation per tick. Their latency does not matter,
@@ -114,6 +117,11 @@ func (r *Replica) tickLeadership(now clock.Instant) {
 			table.ExpireWatchers(now)
 		}
 	}
+	// After a pause, the answers to probes may still be unread. Guard PROBE_OUTLASTS_PAUSE.
+	if leader.tickedAt != 0 && now.Sub(leader.tickedAt) > maxTickInterval {
+		r.context.StallStart, r.context.StallEnd = leader.tickedAt, now
+	}
+	leader.tickedAt = now
 	timeouts := r.state.ListTimeoutCommands(r.refreshContext())
 	r.context.BudgetShift = getNextBudgetShift(r.context.BudgetShift, r.environment.Now().Sub(r.context.Now))
 	r.state.PushThrottledChanges(&r.context)

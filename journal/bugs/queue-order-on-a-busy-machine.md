@@ -16,5 +16,4 @@ A build that logged each suspension with its cause ran that load in three region
 In all 14 cases, the owner had suspended the passed waiter at most 0.5 s earlier, after a probe had been unanswered for 440 to 761 ms. Each of them then returned to its queue.
 That is the [documented rule](../../docs/concepts/queues.md#waiters-that-do-not-answer). The records of the original reports were not examined.
 
-**Not built.** When all servers pause, the waiter is passed although it answers at once, and the leader could subtract its own pause. That would not cover a paused gateway or client, which looks the same as
-[a delay spike](delay-spikes-reorder-waiters.md). The guarantees now name pauses beside spikes.
+The leader [now allows for its own pause](paused-leader-suspended-a-live-waiter.md). A paused gateway or client looks the same as [a delay spike](delay-spikes-reorder-waiters.md).

@@ -5,6 +5,7 @@ func init() {
 	const lastProofs = "consensus/recovery/last_proofs.go"
 	livenessMutations = append(livenessMutations, []mutation{
 		{"PROBE_OUTLASTS_STALL", "regional/lockstate/probes.go", "context.StallEnd == 0 ||", "true ||"},
+		{"PROBE_OUTLASTS_PAUSE", "regional/leadership.go", "leader.tickedAt != 0 &&", "false &&"},
 		{"clock-from-receipt", "regional/leadership.go", "r.state.RecordReceipt(r.member.GetReceiptTime())", ""},
 	}...)
 	unitTestMutations = append(unitTestMutations, []mutation{

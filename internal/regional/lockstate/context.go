@@ -50,7 +50,7 @@ type Context struct {
 	UncommittedSince clock.Instant
 	// IsCommitStalled is set once that entry has waited for so long that a further one would probably wait too.
 	IsCommitStalled bool
-	// StallStart and StallEnd are UncommittedSince and Now of the last context with IsCommitStalled.
+	// StallStart and StallEnd are UncommittedSince and Now of the last context with IsCommitStalled, or bound a later pause of the leader.
 	StallStart, StallEnd clock.Instant
 	// LeaseMilliseconds is how long each lease runs from Now on a client's clock.
 	LeaseMilliseconds [PolicyCount]uint32

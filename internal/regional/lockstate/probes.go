@@ -43,7 +43,8 @@ type acquisitionProbe struct {
 	isSuspensionSent bool
 }
 
-// getDeadline restarts the timeout at the end of a stalled commit, until which the leader may have held the probe back.
+// getDeadline restarts the timeout at the end of a stalled commit, until which the leader may have held the probe back,
+// and at the end of a pause, during which it has read no answer.
 // A stall that starts after the first deadline does not count, so that frequent ones cannot keep a dead waiter.
 func (p *acquisitionProbe) getDeadline(context *Context) clock.Instant {
 	if context.StallEnd == 0 || context.StallStart > p.deadline {
