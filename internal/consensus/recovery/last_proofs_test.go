@@ -28,6 +28,8 @@ func TestLeaderHasEveryEntryOnlyByTheLastProofsOfAMajority(t *testing.T) {
 	later := raftlog.Position{Term: testTerm, Index: testPosition.Index + 1}
 	unproven, belowFloor := newExpiredMarker(), newExpiredMarker()
 	unproven.IsHistoryUnproven, belowFloor.VoteFloor = true, later
+	withoutPeers := newExpiredMarker()
+	withoutPeers.Incarnations = Incarnations{"a": 1}
 	for name, c := range map[string]struct {
 		expired   Marker
 		last      raftlog.Position
@@ -40,6 +42,7 @@ func TestLeaderHasEveryEntryOnlyByTheLastProofsOfAMajority(t *testing.T) {
 		"the leader was below its floor": {belowFloor, testPosition, func(*Reply) {}, false},
 		"another leader has written":     {newExpiredMarker(), later, func(*Reply) {}, false},
 		"the peer has rebooted":          {newExpiredMarker(), testPosition, func(r *Reply) { r.LastProof = LastProof{} }, false},
+		"an unknown peer has rebooted":   {withoutPeers, testPosition, func(r *Reply) { r.LastProof = LastProof{} }, false},
 		"the peer has a later entry":     {newExpiredMarker(), testPosition, func(r *Reply) { r.LastProof.Last = later }, false},
 		"the peer is in an earlier term": {newExpiredMarker(), testPosition, func(r *Reply) { r.Term = testTerm }, false},
 		"the leader has run elsewhere":   {newExpiredMarker(), testPosition, func(r *Reply) { r.LastProof.EarlierIncarnations["a"] = 2 }, false},
