@@ -68,3 +68,6 @@ That is a new request in four clients and the HTTP adapter, for restarts that en
 | `takeover-is-on-time-after-a-long-stop-of-the-voters` | Not shown | A longer duration or a move could take effect only once every group has it. Both would then stop while any region is down |
 | `group-recovers-after-a-revert-to-a-replaced-store` | With default settings, by the second row of the dropped locks | With `recover_by_machines`, the old store could count. A replaced machine that returns beside a successor with its ID would then give two holders |
 | `pinned-namespace-serves-after-a-late-attestation-of-the-restored-replica` | Not shown: the second execution needs a false attestation | Accepting the attestation. [A similar rule was removed](bugs/false-attestation-in-a-recovery.md), because one false attestation gave two holders |
+| `revert-during-a-global-recovery-ends-no-other-lock` | Not shown. Recovering voters may themselves be rolled back, and that group's branch may then be the latest, with tokens that no other record has | Waiting for the end of a verifying round in which every other group is intact, and then treating the group as in a log that is not recovering |
+| `reboots-need-no-attestation` | Each case, if one clone must give no second holder: the rebooted machine gets the same messages as [a clone](bugs/duplicate-hardware-id.md) whose original serves behind a split | Nothing beyond `recover_by_machines` |
+| `rebooted-acceptors-confirm-a-takeover-on-time` | Not shown. Promises [must count from when the old era is barred](bugs/new-era-confirmed-expiries.md) | Dating that instant back to the start of a majority of the recorded machines |

@@ -30,3 +30,14 @@ So it changes a rule that mutual exclusion depends on, and removes only a part o
 A [change of leader](bugs/retry-time-ended-too-early.md) no longer prolongs a minimum hold. [A restart](../docs/known-issues/retry-time-holds-across-a-restart.md) of the next leader does.
 After a reboot of every replica, only wall clocks could show how long the outage was, and a fast one would end the hold early. So no fix exists for that case.
 For a restart of processes, the marker could keep the instant of the last entry, or a new leader could ask a follower. Neither was built.
+
+## The retry time across a move
+
+[A move](../docs/known-issues/retry-time-holds-across-a-move.md) stops a table's age from its last capture until its import. Nothing was built.
+The destination cannot measure that time without wall clocks, and too high an estimate ends a hold early. The source could report a lower bound, its time since the capture, with the end of the move.
+That is a new rule for applying entries, and still omits the last message's delay.
+
+## The wait for a `fast` takeover
+
+[A gateway](../docs/known-issues/gateway-that-is-cut-off-from-a-fast-owner-rejects-calls-on-time.md) that hears nothing from the owner cannot tell a lost region from a cut of its own links. Without the wait, [a remote acquisition fails in every takeover](bugs/fast-validities-did-not-follow-the-lease.md).
+It could ask the secondary whether that still hears the owner. That is a new message, and was not built.

@@ -41,5 +41,5 @@ It can return once a client knows its owner's region, or for a limited time afte
 ## What remains
 
 - **Even with that change, at 3,000,000 offered, about 440,000 complete**, against 330,000 before, in one run each. That is still less than at 550,000. It was not profiled.
-- There is no expected failure, because it would need a model of a machine's cost per packet.
+- The expected failure, `TestSaturatedCPUsKeepTheirGoodput`, charges each client frame to the replica on its gateway's machine. With separate gateways, the simulated goodput holds.
 - In the scenario `overload`, its goodput was 61, 55 and 55%, against 66, 59 and 53% in 0.7.0.

@@ -221,6 +221,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A group that missed a global recovery ignored lost minimum holds](missed-recovery-lost-a-minimum-hold.md)
 - [A mistyped group left a region without fault tolerance](mistyped-group-passed-init.md)
 - [Two rollback seeds that had stopped failing without a diagnosis](mixed-image-seeds.md)
+- [After a move, deleted records showed as `not_replicated`](move-hid-the-cause-of-a-gap.md)
 - [The move of a pending table did not start](move-of-a-pending-table-never-started.md)
 - [A move timed out just after a recovery](move-timeout-after-a-recovery.md)
 - [A move to a successor that failed at once had a misleading error](move-to-a-failed-successor.md)
@@ -260,6 +261,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A paused conversion deleted new records, and kept older ones](paused-conversion-deleted-new-records.md)
 - [A paused conversion kept only 16 MiB of new records](paused-conversion-kept-16-mib.md)
 - [A paused conversion lost a history](paused-conversion-lost-a-history.md)
+- [A paused leader let a later waiter pass a live one](paused-leader-suspended-a-live-waiter.md)
 - [A paused node still served requests](paused-nodes-served-requests.md)
 - [A PING replaced the directory position of a test vector](ping-replaced-the-position-of-a-vector.md)
 - [A group of release 0.6.0 resumed with an empty table, and a pinned source lost its holders](pinned-source-and-unupgraded-resumption.md)
@@ -313,6 +315,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [The Redis fence forgot a promotion after an hour](redis-fence-forgot-a-promotion.md)
 - [The Redis fence accepted a stale holder after a crash](redis-fence-lost-marks.md)
 - [The Redis fence trusted an empty server, and its advice emptied one](redis-fence-trusted-an-empty-server.md)
+- [The remedy for a Redis server without durability kept former holders](redis-remedy-kept-former-holders.md)
 - [`certs --reissue` replaced a certificate that it could not revoke](reissue-without-revocation.md)
 - [A renewal that dropped host names](reissued-host-names.md)
 - [Rejected, canceled and failed calls acted later](rejected-calls-act-later.md)
@@ -331,6 +334,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [The answer to a repeated acquire delivered a grant that was about to end](repeated-acquire-delivered-an-ending-grant.md)
 - [A repeated forced release reported a held lock as free](repeated-forced-release-reported-a-free-lock.md)
 - [Restoring two returned replicas does not end their wait](repeated-restore-needs-an-attestation.md)
+- [A repeated `upgrade finish` suggested that a rollback was possible](repeated-upgrade-finish-suggested-a-rollback.md)
 - [node replace blocked a group's recovery, and waited for it](replacement-awaited-a-leaderless-group.md)
 - [`node replace` waited forever for a node whose name had a certificate](replacement-with-a-used-name.md)
 - [A restart deleted a history by its former retention](replayed-history-retention.md)

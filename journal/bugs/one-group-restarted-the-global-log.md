@@ -8,5 +8,5 @@
 - **Another,** also from reading: a group that had dropped its tables in a second log could register as continuing its history after a long stop. A change of the log now ends that claim.
 - **Rejected.** Discarding a lost branch without a round: if two branches run at once, a reboot would move one group to the other branch unnoticed. Returning only from a log's first round: correcting the file of the second log's voter repeats the round.
 - **Cost.** After such a revert, nothing is created, moved or taken over for about 25 s, and secondaries copy their tables again. A group that reboots between its report to a restore and the last report delays that restore by up to one more wait.
-- **Remains.** A group that is reverted to a lost branch while the voters recover still restarts the log, because that branch may be the latest.
+- **Remains.** A group that is reverted to a lost branch while the voters recover [still restarts the log](../../docs/known-issues/revert-during-a-global-recovery-ends-no-other-lock.md), because that branch may be the latest.
 - **Test.** The scenarios `init-beside-outdated-group` and `revert-of-one-group-to-lost-branch`, which were expected failures, `new-history-after-report`, and the tests in `internal/regional/log_return_test.go`.

@@ -69,3 +69,19 @@ func TestOverloadDelaysNoOtherIdentity(t *testing.T) {
 func TestReturningRegionDelaysNoLocalClient(t *testing.T) {
 	expectSimulatedFailure(t, simulation.LocalLatencyAtRemoteOverloadOnset, "the slowest local cycle rises .* with 0 elections; logged: $")
 }
+
+func TestSaturatedCPUsKeepTheirGoodput(t *testing.T) {
+	expectSimulatedFailure(t, simulation.GoodputOnSaturatedCPUs, `the answers per phase fall from 13\d\d to \d+; logged: (the leader's machine is slow)?$`)
+}
+
+func TestRevertDuringAGlobalRecoveryEndsNoOtherLock(t *testing.T) {
+	expectSimulatedFailure(t, simulation.RevertDuringGlobalRecovery, "the global log has a new ID: true")
+}
+
+func TestRetryTimeHoldsAcrossAMove(t *testing.T) {
+	expectSimulatedFailure(t, simulation.MoveDuringMinimumHold, `is retained for another \d{1,3} ms`)
+}
+
+func TestWaiterBehindAPausedGatewayKeepsItsTurn(t *testing.T) {
+	expectSimulatedFailure(t, simulation.OfferBehindPausedGateway, "the second has the lock: true")
+}

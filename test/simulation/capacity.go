@@ -23,6 +23,8 @@ type capacity struct {
 	costPerByte time.Duration
 	// costPerRequest adds a replica's time to apply or answer one request.
 	costPerRequest time.Duration
+	// costPerPacket is the processor time that a client's frame takes from a replica on its gateway's machine.
+	costPerPacket time.Duration
 	// Each bandwidth is that of one lane of one link, in bytes per second.
 	lanBandwidth, wanBandwidth int
 }
@@ -44,6 +46,13 @@ func (r *role) chargeRequests() {
 }
 
 func (r *role) chargeCopy(size int) { r.chargeBytes(size / copyCostDivisor) }
+
+// chargePacket delays the replica on the machine of the gateway r.
+func (r *role) chargePacket() {
+	if s, replica := r.simulation, r.node.roles[roleReplica]; replica != nil && s.capacity.costPerPacket != 0 {
+		replica.pauseUntil(max(replica.busyUntil, s.now) + s.capacity.costPerPacket)
+	}
+}
 
 func (r *role) chargeEnvelope(envelope *peerpb.Envelope) {
 	switch {

@@ -100,6 +100,7 @@ func (r *role) openActor() (err error) {
 // submitFrame charges only a copy, because a gateway decodes frames on other threads.
 func (r *role) submitFrame(route *routing.Connection, frame []byte) {
 	r.chargeCopy(len(frame))
+	r.chargePacket()
 	r.simulation.requireNoError(r.router.SubmitFrame(route, frame))
 }
 

@@ -44,7 +44,7 @@ func runReadBehindStalledWrite(s *simulation) {
 	}
 	isReadPrompt := func() bool {
 		startedAt := s.now
-		s.getLockState(scriptNamespace)
+		s.getLockState()
 		return s.now-startedAt < stallDuration/4
 	}
 	s.expectCondition(isReadPrompt(), "a read is prompt before the write")

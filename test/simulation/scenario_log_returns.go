@@ -19,6 +19,12 @@ func init() {
 //
 // Expected: the holder in region a keeps its lock, and group b serves again.
 func runRevertOfOneGroupToLostBranch(s *simulation) {
+	newerImage := s.revertClusterAndRecover()
+	s.expectOnlyFaultyGroupLosesLocks(func() { s.rollBackDisks(s.groups[1].nodes, newerImage, true) })
+}
+
+// revertClusterAndRecover returns an image of the lost branch.
+func (s *simulation) revertClusterAndRecover() clusterImage {
 	s.startPinnedScript(1, 1, 1)
 	olderImage := s.saveClusterImage()
 	s.createNamespace(laterNamespace)
@@ -27,7 +33,7 @@ func runRevertOfOneGroupToLostBranch(s *simulation) {
 	newerImage := s.saveClusterImage()
 	s.rollBackDisks(s.nodes, olderImage, true)
 	s.runFor(s.getRecoveryTime())
-	s.expectOnlyFaultyGroupLosesLocks(func() { s.rollBackDisks(s.groups[1].nodes, newerImage, true) })
+	return newerImage
 }
 
 // runInitBesideOutdatedGroup initializes the first voter with the file from before two others were added. The only

@@ -121,10 +121,10 @@ func runLostOfferToLongWaiter(s *simulation) {
 }
 
 // getLockState reads scriptLock through a gateway of region b.
-func (s *simulation) getLockState(namespace string) (state *meridianv1.LockState) {
+func (s *simulation) getLockState() (state *meridianv1.LockState) {
 	reader := s.addClient(s.listGateways("b"))
 	reader.runStep(func() {
-		request := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_GET, Namespace: namespace, Name: scriptLock}
+		request := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_GET, Namespace: scriptNamespace, Name: scriptLock}
 		reader.sendQuery(request, func(query *clientcore.Query, err error) {
 			s.requireNoError(err)
 			state = query.State

@@ -74,7 +74,7 @@ func runDiagnosisOfDeferredWaiter(s *simulation) {
 	s.startScript()
 	s.takeOverAndHeal()
 	s.expectWaiting(s.requestWithMinimumHold(scriptNamespace, true))
-	state := s.getLockState(scriptNamespace)
+	state := s.getLockState()
 	observed := clusterstatus.LockObservation{Namespace: scriptNamespace, State: state}
 	reader := s.addClient(s.listGateways("b"))
 	reader.runStep(func() {
