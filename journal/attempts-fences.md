@@ -2,7 +2,7 @@
 
 ## [A store that loses marks without a trace](../docs/known-issues/restored-store-admits-no-stale-holder.md)
 
-Closed: [a PostgreSQL dump without its origin, and MySQL's statement log](bugs/sql-fences-accepted-a-table-without-its-origin.md).
+Closed: [a PostgreSQL dump without its origin, and MySQL's statement log](bugs/sql-fences-accepted-a-table-without-its-origin.md), and [promotions that Redis's statistics did not show](bugs/redis-fence-trusted-reset-statistics.md).
 
 A check reads only the store and its caller's claim. Take two runs in which token 1 has been accepted. In A nobody else acquires the lock, and the check of
 token 1 must pass. In B token 2 is accepted and then lost, and that check must fail. If the store ends in the same state in both, no check is right in both.

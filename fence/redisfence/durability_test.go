@@ -43,15 +43,15 @@ func TestOnlyTheFirstCallOfAGrantNeedsConfig(t *testing.T) {
 	require.Equal(t, []int64{5, 5}, f.readLedger())
 }
 
-// After CONFIG RESETSTAT, the server is like one that has restarted, or like an empty replacement.
 func TestFlushAdmitsNoStaleHolder(t *testing.T) {
-	for name, command := range map[string][]any{"FLUSHDB": {"FLUSHDB"}, "FLUSHALL": {"FLUSHALL"}, "SWAPDB": {"SWAPDB", 0, 1}} {
+	for name, command := range map[string][]any{
+		"FLUSHDB": {"FLUSHDB"}, "FLUSHALL": {"FLUSHALL"}, "SWAPDB": {"SWAPDB", 0, 1},
+		"empty replacement": {"DEL", "meridian:fence:", "meridian:fence:a/book"},
+	} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t)
 			require.NoError(t, f.appendToken(6, "a/book"))
 			f.runCommand(command...)
-			require.ErrorContains(t, f.appendToken(5, "a/book"), "run SET meridian:fence: 1")
-			f.runCommand("CONFIG", "RESETSTAT")
 			require.ErrorContains(t, f.appendToken(5, "a/book"), "run SET meridian:fence: 1")
 			f.runCommand("SET", "meridian:fence:", 1)
 			require.NoError(t, f.appendToken(7, "a/book"))
@@ -91,4 +91,6 @@ func TestFailoverAdmitsNoStaleHolder(t *testing.T) {
 		return strings.Contains(replica.client.Info(t.Context()).Val(), "second_repl_offset:-1")
 	})
 	require.ErrorContains(t, replica.appendToken(5, "a/book"), "was a replica")
+	replica.runCommand("CONFIG", "RESETSTAT")
+	require.ErrorContains(t, replica.appendToken(5, "a/book"), "may have been a replica")
 }

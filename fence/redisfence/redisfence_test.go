@@ -169,7 +169,7 @@ func TestClusterKeepsTheMarkInTheSlotOfTheData(t *testing.T) {
 	f.runCommand("FLUSHALL")
 	require.ErrorContains(t, f.appendToken(5, "a/{book}"), "may have deleted the mark")
 	f.runCommand("CONFIG", "RESETSTAT")
-	require.NoError(t, f.appendToken(7, "a/{book}"))
+	require.ErrorContains(t, f.appendToken(5, "a/{book}"), "CONFIG RESETSTAT")
 }
 
 // A ring picks a server by the first key, which is the mark in Advance and the data in Run.

@@ -315,6 +315,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [The Redis fence forgot a promotion after an hour](redis-fence-forgot-a-promotion.md)
 - [The Redis fence accepted a stale holder after a crash](redis-fence-lost-marks.md)
 - [The Redis fence trusted an empty server, and its advice emptied one](redis-fence-trusted-an-empty-server.md)
+- [The Redis fence trusted a promoted replica whose statistics showed nothing](redis-fence-trusted-reset-statistics.md)
 - [The remedy for a Redis server without durability kept former holders](redis-remedy-kept-former-holders.md)
 - [`certs --reissue` replaced a certificate that it could not revoke](reissue-without-revocation.md)
 - [A renewal that dropped host names](reissued-host-names.md)

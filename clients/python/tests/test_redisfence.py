@@ -98,7 +98,6 @@ def test_error_of_the_script_is_unchanged(client):
 
 def test_empty_server_is_rejected(client):
     client.flushall()
-    client.config_resetstat()
     with pytest.raises(FailedPreconditionError, match="SET meridian:fence: 1"):
         append_token(client, "a/b", TOKEN)
 

@@ -91,14 +91,21 @@ do
         'the database is new or has lost its marks; stop all former holders, and then run SET ' .. setup_key .. ' 1'
     end
     return string.find(redis.call('INFO', 'commandstats'), 'cmdstat_flush%a+:calls=[1-9]') and
-      'FLUSHDB or FLUSHALL may have deleted the mark; stop all former holders, and then run CONFIG RESETSTAT'
+      'FLUSHDB or FLUSHALL may have deleted the mark; stop all former holders, and then restart the server'
   end
-  -- The server resets second_repl_offset after repl-backlog-ttl, but keeps its count of replicated bytes.
-  -- In Redis 8.4 and later, CLUSTER MIGRATION also adds to that count.
-  local function was_replica(replication)
-    return not string.find(replication, 'second_repl_offset:-1', 1, true) or
-      string.find(redis.call('INFO', 'stats'), 'total_net_repl_input_bytes:[1-9]') and
-      not string.find(redis.call('INFO', 'commandstats'), 'cmdstat_cluster|migration:', 1, true)
+  -- The server resets second_repl_offset after repl-backlog-ttl. Only its count of replicated bytes then shows a promotion.
+  local function describe_promotion(replication)
+    local remedy = ', and may lack marks; stop all former holders, and then restart it'
+    local byte_count = string.match(redis.call('INFO', 'stats'), 'total_net_repl_input_bytes:(%d+)')
+    if not string.find(replication, 'second_repl_offset:-1', 1, true) then
+      return 'the server was a replica (replicaof)' .. remedy
+    elseif not byte_count then
+      return 'the server must be Redis 7 or later, or Valkey, because an earlier one forgets that it was a replica'
+    elseif byte_count ~= '0' then
+      return 'the server was a replica (replicaof) or has imported slots (CLUSTER MIGRATION)' .. remedy
+    elseif string.find(redis.call('INFO', 'commandstats'), 'cmdstat_config|resetstat:calls=[1-9]') then
+      return 'the server has run CONFIG RESETSTAT, so it may have been a replica' .. remedy
+    end
   end
   local function describe_mark_loss()
     local persistence = redis.pcall('INFO', 'persistence')
@@ -112,8 +119,10 @@ do
     local replication = redis.call('INFO', 'replication')
     if string.find(replication, 'state=online', 1, true) then
       return 'the server must have no replica (replicaof), because a failover loses marks'
-    elseif was_replica(replication) then
-      return 'the server was a replica (replicaof), and may lack marks; stop all former holders, and then restart it'
+    end
+    local promotion = describe_promotion(replication)
+    if promotion then
+      return promotion
     elseif sync_settings ~= 'unknown' then
       for name, expected in pairs({ appendfsync = 'always', ['no-appendfsync-on-rewrite'] = 'no' }) do
         local value = string.match(' ' .. sync_settings, ' ' .. string.gsub(name, '%-', '%%-') .. ' (%S+)') or 'unknown'

@@ -105,7 +105,6 @@ class RedisFenceTest {
   @Test
   void rejectsAnEmptyServer() {
     jedis.flushAll();
-    jedis.configResetStat();
     assertRejected(Code.FAILED_PRECONDITION, () -> appendToken(TOKEN, "a/b"));
   }
 
