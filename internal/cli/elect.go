@@ -105,11 +105,16 @@ func leadElection(call *invocation, holder *lockHolder, grant *client.Grant) err
 	if reserve > client.DefaultStopTimeout && grant.Remaining() <= reserve {
 		return errReserve
 	}
+	// The first renewal takes a round trip, which may not fit before the reserve. Later ones overlap.
+	previousRemaining := grant.Remaining()
+	needsRenewal := reserve > 0 && previousRemaining < 2*client.DefaultStopTimeout
 	// A reader that has not got the term does no work under it.
 	for isPrinted := false; ; {
 		var reserveReached, printRetry <-chan time.Time
 		if !isPrinted {
-			if isPrinted = grant.Remaining() > reserve && !isStdoutFull(); !isPrinted {
+			remaining := grant.Remaining()
+			needsRenewal, previousRemaining = needsRenewal && remaining <= previousRemaining, remaining
+			if isPrinted = !needsRenewal && remaining > reserve && !isStdoutFull(); !isPrinted {
 				printRetry = time.After(printRetryInterval)
 			} else if err := printTerm(grant); err != nil {
 				return err

@@ -22,7 +22,12 @@ func closeStdout() (hasEnded bool) {
 	}
 	fileType := stdout.Mode & unix.S_IFMT
 	if fileType != unix.S_IFIFO && fileType != unix.S_IFSOCK {
-		_ = os.Stdout.Close() // A file or a terminal has no end that a reader could wait for.
+		// The terminal of a session leader, as under ssh -t, ends with its exit.
+		_, terminalErr := unix.IoctlGetWinsize(unix.Stdout, unix.TIOCGWINSZ)
+		if sessionID, _ := unix.Getsid(0); sessionID == os.Getpid() && terminalErr == nil {
+			return false
+		}
+		_ = os.Stdout.Close() // A file or a shell's terminal has no end that a reader could wait for.
 		return true
 	}
 	null, err := os.OpenFile(os.DevNull, os.O_RDWR, 0)

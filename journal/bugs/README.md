@@ -83,6 +83,8 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A leader applied an entry without its data](early-apply-of-no-data.md)
 - [Membership commands succeeded too early](early-membership-success.md)
 - [`meridian elect` won each term and gave it up, if its stop timeout exceeded the lease](elect-accepted-a-stop-timeout-above-the-lease.md)
+- [`meridian elect --ttl 1s` lost a distant term at once](elect-lost-a-short-term-at-once.md)
+- [`meridian elect` resigned before its terminal had ended](elect-resigned-before-its-terminal-ended.md)
 - [`meridian elect` resigned before its reader had seen the end of stdout](elect-resigned-before-the-end-of-stdout.md)
 - [`meridian elect` kept its election when its output was blocked or closed](elect-with-broken-output.md)
 - [Every member sent its list of elections to each slow new leader](election-list-uploads.md)
@@ -178,6 +180,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Repeated `onEnd` calls on one Java grant bypassed the limit](java-repeated-on-end-was-not-counted.md)
 - [A stack overflow in `isValid()` ended every grant of a Java client](java-stack-overflow.md)
 - [Java leaders were told of a loss late, or never](java-stop-notices.md)
+- [With a stop timeout of 0, a Java close freed a running holder's lock](java-zero-stop-timeout-freed-a-running-lock.md)
 - [A replica that never caught up](lagging-replicas.md)
 - [A large drift bound terminated commands without any fault](large-drift-ended-commands.md)
 - [A large frame on a slow link looked like a frozen gateway](large-frames-looked-like-a-frozen-gateway.md)
@@ -430,6 +433,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Stalled large frames made a healthy client lose its locks](stalled-large-frames.md)
 - [Groups that cannot commit](stalled-majority.md)
 - [A stalled secondary left a gap in its history](stalled-secondary-dropped-its-history.md)
+- [Stalled TLS files blocked a client's failover](stalled-tls-files-blocked-a-failover.md)
 - [The activation of a standby could panic the Go client](standby-activation-had-two-writers.md)
 - [Fault runs on two cores lost locks](starved-link-emulator.md)
 - [A slow leader discarded the confirmations of its renewals](starved-read-rounds.md)
@@ -456,6 +460,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [`--timeout` exited with 69 while connecting](timeout-while-connecting.md)
 - [On saturated links, a group completed no write at all](timeouts-refilled-the-window.md)
 - [Tokens ahead of the wall clock](tokens-ahead-of-the-clock.md)
+- [tooz's `stop()` in a green signal handler kept its locks](tooz-stop-in-a-green-handler.md)
 - [Two checks had become weaker, and a fault run could miss its extension](two-checks-made-strict-again.md)
 - [Two multi-lock acquisitions of one session starved](two-multi-lock-waiters-starve.md)
 - [A rebuilt node and its old process gave two holders](two-processes-with-one-name.md)

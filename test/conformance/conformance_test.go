@@ -46,6 +46,7 @@ var scenarios = map[string]func(*fixture){
 	"TraditionalKeyFormatsAreRead":     checkTraditionalKeyFormatsAreRead,
 	"ByteOrderMarksAreIgnored":         checkByteOrderMarksAreIgnored,
 	"OneFileHasCertificateAndKey":      checkOneFileHasCertificateAndKey,
+	"StalledFileBlocksNoReconnection":  checkStalledFileBlocksNoReconnection,
 	"DamagedAuthorityKeepsCredentials": checkDamagedAuthorityKeepsCredentials,
 	"RejectedAgentEndsWaits":           checkRejectedAgentEndsWaits,
 	"ClientReturnsToItsAgent":          checkClientReturnsToItsAgent,

@@ -3,6 +3,7 @@ package conformance_test
 import (
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/stretchr/testify/require"
 
@@ -130,4 +131,14 @@ func (f *fixture) readFile(path string) string {
 
 func (f *fixture) prependToFile(path, prefix string) {
 	require.NoError(f.t, os.WriteFile(path, []byte(prefix+f.readFile(path)), 0o600))
+}
+
+// Opening a FIFO without a writer blocks, as a read from a stalled file system does.
+func checkStalledFileBlocksNoReconnection(f *fixture) {
+	_, settings := f.connectWithCopiedFiles()
+	require.NoError(f.t, os.Remove(settings.CAFile))
+	require.NoError(f.t, syscall.Mkfifo(settings.CAFile, 0o600))
+	f.dropConnections()
+	f.sendQuery(command.Get, f.path).requireSuccess()
+	f.killProcess() // The blocked read can delay its exit.
 }

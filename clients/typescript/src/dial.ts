@@ -13,6 +13,8 @@ import {
 } from "./pass.js";
 import { loadSocketWrapper, type SocketWrapper } from "./socket.js";
 
+const RELOAD_TIMEOUT_MS = 1000;
+
 const FULL_BACKLOG_RETRY_DELAY_MS = 5;
 /** Only then is a rejection final: a load balancer may choose another gateway next time. */
 const MIN_FAILED_PASS_COUNT = 8;
@@ -106,7 +108,7 @@ export class Dialer {
     return new Pass(this.#resolver, dial, options);
   }
 
-  /** While the TLS files are partly written or do not match, the previous ones stay in use. */
+  /** While the TLS files are partly written, do not match or stall, the previous ones stay in use. */
   #reloadSocketWrapper(): Promise<SocketWrapper> {
     this.#nextLoad ??= this.#lastLoad.then(async () => {
       this.#nextLoad = undefined;
@@ -118,7 +120,9 @@ export class Dialer {
       return this.#socketWrapper;
     });
     this.#lastLoad = this.#nextLoad.catch(() => undefined);
-    return this.#nextLoad;
+    const [load, previous] = [this.#nextLoad, this.#socketWrapper];
+    if (!previous) return load;
+    return Promise.race([load, sleep(RELOAD_TIMEOUT_MS, previous, { ref: false })]);
   }
 }
 

@@ -13,6 +13,9 @@ import (
 	"time"
 )
 
+// refreshTimeout bounds a handshake's wait for the files. It then uses their previous contents.
+const refreshTimeout = time.Second
+
 // Credentials are a certificate, its key, the trusted authorities and the revocation
 // list beside them. Handshakes read the files again, and keep the previous contents
 // until the new ones are complete and consistent. Credentials are safe for concurrent use.
@@ -137,11 +140,19 @@ func (c *Credentials) DialConfig(node string) *tls.Config {
 }
 
 // refreshMaterial reloads the files unless a reload is in progress, so that a
-// slow disk delays at most one handshake.
+// stalled disk delays at most one handshake, by refreshTimeout.
 func (c *Credentials) refreshMaterial() *keyMaterial {
 	if c.reloadMutex.TryLock() {
-		_ = c.readFiles() // Reload reports the error to callers that log it.
-		c.reloadMutex.Unlock()
+		finished := make(chan struct{})
+		go func() {
+			defer close(finished)
+			defer c.reloadMutex.Unlock()
+			_ = c.readFiles() // Reload reports the error to callers that log it.
+		}()
+		select {
+		case <-finished:
+		case <-time.After(refreshTimeout):
+		}
 	}
 	return c.current.Load()
 }

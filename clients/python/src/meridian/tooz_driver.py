@@ -111,6 +111,12 @@ class MeridianDriver(coordination.CoordinationDriver):
             stack.pop_all()
 
     def _stop(self) -> None:
+        if self._client is not None and self._client._thread.is_blocking_loop():
+            # A green signal handler can neither wait nor take a mutex. Its close leaves the locks to expire.
+            interrupted_client, self._client, self._session = self._client, None, None
+            self._held_grants, self.readers = {}, _Readers()
+            interrupted_client.close()
+            return
         with self._grant_removed:
             client, session, self._client, self._session = self._client, self._session, None, None
             # The close frees every lock, and a holder works for stop_timeout after its last check.

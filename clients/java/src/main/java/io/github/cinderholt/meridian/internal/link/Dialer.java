@@ -3,11 +3,16 @@ package io.github.cinderholt.meridian.internal.link;
 import io.github.cinderholt.meridian.ClientConfig;
 import io.github.cinderholt.meridian.internal.core.Scheduler;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 
@@ -15,6 +20,8 @@ import java.util.concurrent.atomic.AtomicReference;
 final class Dialer {
   /** Only then is a rejection final: a load balancer may choose another gateway next time. */
   private static final int MIN_FAILED_PASS_COUNT = 8;
+
+  private static final long RELOAD_TIMEOUT_MS = 1000;
 
   /** Authentication has failed repeatedly at every address. That probably needs an operator. */
   static final class CertificateRejectedException extends IOException {
@@ -29,6 +36,8 @@ final class Dialer {
   private final ClientConfig.TlsFiles tlsFiles;
   private final AddressResolver resolver;
   private volatile Credentials lastCredentials;
+  private final AtomicReference<CompletableFuture<Void>> lastReload =
+      new AtomicReference<>(CompletableFuture.completedFuture(null));
 
   /** Counts from the first rejection since the last connection. */
   private final AtomicInteger failedPassCount = new AtomicInteger();
@@ -91,8 +100,43 @@ final class Dialer {
     return new Pass(resolver, factory, options);
   }
 
-  /** While the files are partly written or do not match, the previous ones stay in use. */
+  /** Waits for a repeated read for at most RELOAD_TIMEOUT_MS, because the file system can stall. */
   private Credentials reloadCredentials() throws IOException {
+    if (lastCredentials == null) {
+      return readCredentials();
+    }
+    CompletableFuture<Void> started = new CompletableFuture<>();
+    CompletableFuture<Void> reload =
+        lastReload.updateAndGet(last -> last.isDone() ? started : last);
+    if (reload == started) {
+      Runnable read =
+          () -> {
+            try {
+              readCredentials();
+            } catch (IOException error) {
+              throw new UncheckedIOException(error); // Only a first read throws it.
+            } finally {
+              started.complete(null);
+            }
+          };
+      try {
+        Scheduler.createThread("tls", read).start();
+      } catch (OutOfMemoryError error) { // The process has reached its limit of threads.
+        read.run();
+      }
+    }
+    try {
+      reload.get(RELOAD_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException error) {
+      Thread.currentThread().interrupt();
+    } catch (ExecutionException | TimeoutException error) {
+      // The previous files stay in use.
+    }
+    return lastCredentials;
+  }
+
+  /** While the files are partly written or do not match, the previous ones stay in use. */
+  private Credentials readCredentials() throws IOException {
     try {
       lastCredentials = new Credentials(tlsFiles);
     } catch (IOException error) {

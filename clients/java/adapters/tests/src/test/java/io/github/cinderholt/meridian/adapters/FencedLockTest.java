@@ -270,6 +270,17 @@ class FencedLockTest extends ServerFixture {
   }
 
   @Test
+  void closeWithZeroStopTimeoutKeepsTheLockOfARunningThread() throws Exception {
+    FencedLock lock = new MeridianLocks(session, NAMESPACE, Duration.ZERO).get(name);
+    lock.lock();
+    Future<?> closure = startThread(Executors.callable(session::close));
+    assertThrows(InterruptedException.class, () -> Thread.sleep(Long.MAX_VALUE));
+    closure.get();
+    assertTrue(client.get(path).held());
+    assertThrows(MeridianException.class, lock::unlock);
+  }
+
+  @Test
   void closeFreesALockThatIsNeverUnlocked() throws Exception {
     // It exceeds the time after which a session without grants is idle, and sends no close.
     FencedLock lock = new MeridianLocks(session, NAMESPACE, Duration.ofSeconds(4)).get(name);

@@ -121,7 +121,8 @@ public final class LockSource {
   private Optional<Hold> startHold(Grant grant) {
     // This precedes the check, so that a concurrent close either fails the check or waits.
     if (grant instanceof HeldGrant held) {
-      held.setStopTimeout(stopTimeout);
+      // With zero, the close would not check whether the holder's thread still runs.
+      held.setStopTimeout(stopTimeout.isZero() ? Duration.ofMillis(1) : stopTimeout);
     }
     if (grant.getRemaining().compareTo(stopTimeout) > 0) {
       return Optional.of(Hold.start(grant, stopTimeout));
