@@ -49,3 +49,12 @@ Both were reviewed again without a new idea. [No hold is both 14 minutes on a fa
 
 A client does not know `max_clock_drift`. Reserving all of the notices' time before the deadline would end 20,000 terms 2 s early at every setting, and does not fit a `fast` lease.
 The fix is the margin in each response, which is a change of the protocol. Not built.
+
+## A load balancer that selects the same gateway
+
+A client has one address, and the balancer decides. Keeping failed attempts open would raise the gateway's count, but its last client would need as many connections as a healthy gateway has.
+A cut-off gateway could refuse connections, which helps only with a balancer that retries another. Not built.
+
+## A long stop timeout in Go
+
+`Session.Close` could renew during its delay. `Client.Close` ends within 2 s, so it would also need to reject a grant whose validity is too short, as the adapters do. Not attempted yet.
