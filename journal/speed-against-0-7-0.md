@@ -42,3 +42,18 @@ One upgrade on separate machines had 550,989 rejections in 37 s, until its leade
 The logs point at that leader's machine. A planned handover chose it at second 20.5, and the latency rose from second 24, about when the format was raised. It was normal 2 s after the kill.
 The machine retransmitted 8,600 TCP segments a second over the whole run, against at most 2,100 on the region's other servers. Its gateway judged it slower than the others four times, but its replica never handed the leadership over.
 Both suspects were later reproduced on one machine and fixed: [the leader stayed](bugs/leader-with-a-bad-link-stayed.md), and [flow control throttled the load](bugs/log-window-on-a-lossy-link.md).
+
+Two causes were later [reproduced and fixed](attempts-flow.md): a leader with a bad link never handed over, and flow control throttled busy identities after one slow second. That they caused this run is an inference.
+
+## After the fixes of renewals, probes and handovers
+
+31120d7c against 0.7.0, alternately. It has 18% more renewals and one more probe for each session behind an expiring holder. Neither shows.
+
+| | 31120d7c | 0.7.0 |
+|---|---|---|
+| `hot-peak` p50, ms | 2.7, 2.7, 2.4 | 2.8, 2.8, 2.7 |
+| p99, ms | 7.0, 6.1, 5.8 | 7.2, 6.4, 6.1 |
+| p99.9, ms | 11, 8, 11 | 50, 14, 10 |
+| Server cores of the hot region | 7.6, 7.6, 7.6 | 7.9, 7.9, 7.9 |
+| `mass-expiry`, slowest regrant, ms | 89, 106, 90 | 83, 299 (two elections), 86 |
+| p99 of other traffic, ms | 13, 14, 14 | 24, 107, 23 |
