@@ -28,6 +28,9 @@ func listTestPackages(file string) []string {
 	if file == "lease/acceptor/promises.go" { // The coordinator's tests run the promises of voters and replicas.
 		return []string{directory, "./internal/global/delegation"}
 	}
+	if file == "regional/lockstate/grant_snapshots.go" { // Only a replica writes spills.
+		return []string{directory, "./internal/regional"}
+	}
 	tablePackages := []string{"./internal/regional/lockstore", "./internal/regional/locktable", "./internal/regional/legacytable"}
 	if slices.Contains(tablePackages, directory) { // The state machine's tests drive them.
 		return []string{directory, "./internal/regional/lockstate", "./test/formats"}
