@@ -40,3 +40,17 @@ func TestRateLimitDelaysNoReleaseOnExit(t *testing.T) {
 		require.Equal(t, meridianv1.Status_STATUS_OK, response.Status, response.Message)
 	}
 }
+
+// A client whose acquisition was rejected closes its unconfirmed session with an attach too.
+func TestClosesLeaveTheQuotaToOtherRequests(t *testing.T) {
+	const closeCount = 100
+	f := startFixture(t, 0)
+	f.gateway.SetConfig(&config.Config{Access: f.config.Access, Limits: []config.IdentityLimits{{Identity: "worker", MaxRequestsPerSecond: 1}}})
+	worker := f.connect("worker")
+	worker.sendCopies(buildAgentClose(t), closeCount)
+	for range closeCount {
+		worker.receiveResponse()
+	}
+	response := worker.call(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_GET, Namespace: "orders", Name: "a"})
+	require.Equal(t, meridianv1.Status_STATUS_OK, response.Status, response.Message)
+}

@@ -160,7 +160,7 @@ func (r *requester) chargeRequest(request *meridianv1.Request) (retryAfter time.
 		return 0, nil
 	}
 	if request.Operation == meridianv1.Operation_OPERATION_CLOSE_SESSION {
-		return r.requestBuffer.quota.ConsumeWithDeficit()
+		return r.requestBuffer.quota.ConsumeClose()
 	}
 	return r.requestBuffer.quota.Consume()
 }

@@ -274,6 +274,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Pods that are recreated on other machines lose their locks, and elect no leader](pods-on-other-machines.md)
 - [A change of policy gave a dead holder a full TTL again](policy-change-prolonged-a-dead-holder.md)
 - [An election poll could name another identity's session](poll-names-foreign-session.md)
+- [A connection pool could not open more than 1,024 watches or waiting acquisitions](pooled-http-calls-were-rejected.md)
 - [The PostgreSQL fence trusted a promoted standby and any owner, and waited forever for a paused holder](postgres-fence-promotion-owner-and-pause.md)
 - [A power failure during a rejoin needed an attestation](power-failure-during-a-rejoin.md)
 - [A prefix watch never started on a slow link](prefix-watch-never-starts.md)
@@ -323,6 +324,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [`certs --reissue` replaced a certificate that it could not revoke](reissue-without-revocation.md)
 - [A renewal that dropped host names](reissued-host-names.md)
 - [Rejected, canceled and failed calls acted later](rejected-calls-act-later.md)
+- [Rejected clients used up their identity's rate limit](rejected-clients-used-up-the-rate-limit.md)
 - [Rejected revocations, resignations and tries took effect](rejected-election-calls-take-effect.md)
 - [A rejected list change ended terms](rejected-list-change.md)
 - [A gateway's rejected repetition of an acquire renewed a holder](rejected-repetition-renewed-a-holder.md)

@@ -8,4 +8,4 @@ It was a recorded known issue. A caller with 1,024 watches or waiting acquisitio
 
 **Test.** `TestOpenCallsBlockNoRenewal`, which was the expected failure.
 
-**Cost.** A caller that relied on its library's queue gets an error instead.
+**Cost.** A caller that relied on its library's queue got an error instead, until [a later fix](pooled-http-calls-were-rejected.md).

@@ -8,4 +8,4 @@ It was a recorded known issue. While other processes used up `max_requests_per_s
 
 **Tests.** `TestRateLimitDelaysNoReleaseOnExit`, which was the expected failure. `TestEveryEntryPointIsBounded` shows that a flood of closes is still limited.
 
-**Cost.** The identity's other requests wait until the deficit is made up.
+**Cost.** The identity's other requests waited until the deficit was made up. [A later fix](rejected-clients-used-up-the-rate-limit.md) replaced it.

@@ -18,6 +18,8 @@ func init() {
 		{"limit-http-bodies", httpapi + "admission.go", "request.Body = chargedBody{yieldingBody{request.Body, sender}, charge}", ""},
 		{"limit-decompression", httpapi + "routes.go", "queue.decompressRequests(s.buildRoutes(queue))", "s.buildRoutes(queue)"},
 		{"limit-pipelined-wait", httpapi + "admission.go", "defer sender.watchSocket()()", ""},
+		{"goaway-after-watches", httpapi + "waiting_calls.go", `writer.Header().Set("Connection", "close")`, ""},
+		{"separate-close-bucket", "gateway/access/quota.go", "&q.identity.closeBucket", "q.bucket"},
 		{"limit-http-decoding", httpapi + "decoding.go", "len(data) > maxUnqueuedSize", "false"},
 		{"limit-http-scheduling", httpapi + "scheduling.go", "p.identity.CallCount.Load() <= maxUnscheduledCalls", "true"},
 		{"limit-status-queries", "gateway/routing/admin_status.go", "now < a.nextStatusAt[key]", "false"},

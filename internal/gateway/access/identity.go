@@ -52,6 +52,7 @@ type Identity struct {
 	standbyCount    atomic.Int64
 	createdAt       time.Time
 	requestBucket   tokenBucket
+	closeBucket     tokenBucket
 	localBucket     tokenBucket
 	actionBucket    tokenBucket
 }

@@ -28,6 +28,7 @@ func (b *tokenBucket) takeTokens(refillTime, now time.Duration) time.Duration {
 // per request. Concurrent runs can exceed it; the deficit reduces later quotas.
 type Quota struct {
 	identity  *Identity
+	bucket    *tokenBucket
 	now       time.Duration
 	rate      float64
 	available int
@@ -36,25 +37,27 @@ type Quota struct {
 
 // OpenQuota returns the identity's quota at the time now. Its bucket holds one second of max_requests_per_second.
 func (i *Identity) OpenQuota(now time.Time) Quota {
-	quota := Quota{identity: i, now: now.Sub(i.createdAt), rate: float64(i.limits.Load().MaxRequestsPerSecond)}
-	refillTime := max(time.Duration(i.requestBucket.fullAt.Load())-quota.now, 0)
-	quota.available = int((time.Second - refillTime).Seconds() * quota.rate)
-	return quota
+	return i.openBucket(&i.requestBucket, float64(i.limits.Load().MaxRequestsPerSecond), now.Sub(i.createdAt))
+}
+
+func (i *Identity) openBucket(bucket *tokenBucket, rate float64, now time.Duration) Quota {
+	refillTime := max(time.Duration(bucket.fullAt.Load())-now, 0)
+	return Quota{identity: i, bucket: bucket, now: now, rate: rate, available: int((time.Second - refillTime).Seconds() * rate)}
+}
+
+// ConsumeClose is Consume for a CLOSE_SESSION with an attach. Those have a bucket of their own. Other requests would
+// otherwise delay a host agent's release on exit, and the closes of rejected clients would displace all acquisitions.
+func (q *Quota) ConsumeClose() (retryAfter time.Duration, err error) {
+	const minClosesPerSecond = 1024
+	closes := q.identity.openBucket(&q.identity.closeBucket, max(q.rate, minClosesPerSecond), q.now)
+	defer closes.Close()
+	return closes.Consume()
 }
 
 // Consume uses the quota for one request, or returns an error and a retry delay.
-func (q *Quota) Consume() (retryAfter time.Duration, err error) { return q.consumeUpTo(q.available) }
-
-// ConsumeWithDeficit is Consume for a request that must not compete with the others. It may exceed the quota by
-// one second of the rate, but at least by minMaxDeficit requests. The deficit reduces later quotas.
-func (q *Quota) ConsumeWithDeficit() (retryAfter time.Duration, err error) {
-	const minMaxDeficit = 1024
-	return q.consumeUpTo(q.available + max(int(q.rate), minMaxDeficit))
-}
-
-func (q *Quota) consumeUpTo(maxCount int) (retryAfter time.Duration, err error) {
-	if q.usedCount >= maxCount {
-		return max(q.getRefillTime(q.usedCount-maxCount+1), time.Millisecond),
+func (q *Quota) Consume() (retryAfter time.Duration, err error) {
+	if q.usedCount >= q.available {
+		return max(q.getRefillTime(q.usedCount-q.available+1), time.Millisecond),
 			fmt.Errorf("identity %q has reached max_requests_per_second (%.0f) on this gateway", q.identity.Name, q.rate)
 	}
 	q.usedCount++
@@ -64,7 +67,7 @@ func (q *Quota) consumeUpTo(maxCount int) (retryAfter time.Duration, err error) 
 // Close charges the consumed requests to the identity.
 func (q *Quota) Close() {
 	if q.usedCount != 0 {
-		q.identity.requestBucket.takeTokens(q.getRefillTime(q.usedCount), q.now)
+		q.bucket.takeTokens(q.getRefillTime(q.usedCount), q.now)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -28,6 +29,8 @@ type peer struct {
 	// yieldMutex gives the connection one position in the queue of identity.YieldingCalls.
 	yieldMutex   sync.Mutex
 	waitingCalls *semaphore.Weighted
+	// hasRejectedWaitingCall is set once an acquisition has caused a GOAWAY.
+	hasRejectedWaitingCall atomic.Bool
 
 	mutex sync.Mutex
 	// identity counts the connection from its first admitted request, and then never changes.
