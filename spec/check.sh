@@ -329,7 +329,7 @@ continuation 0                      0 2 2 0 2
 continuation 0                      1 2 2 0 1
 continuation LAST_PROOF_MAJORITY    1 2 2 0 1
 continuation LAST_PROOF_POSITION    2 2 2 0 1
-continuation LAST_PROOF_OWN_LOG     2 3 2 0 1
+continuation LAST_PROOF_TIMELINE    2 3 2 0 1
 recovery 0                   2 2 2 1
 recovery 0                   3 2 2 0
 recovery ALL_REPLIES         1 2 2 0

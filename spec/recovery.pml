@@ -27,7 +27,7 @@
 /* These are the guards of continuation.pml, which sets EXPIRIES. */
 #define LAST_PROOF_MAJORITY    18
 #define LAST_PROOF_POSITION    19
-#define LAST_PROOF_OWN_LOG     20
+#define LAST_PROOF_TIMELINE    20
 #define LAST_PROOF_TERM        21
 #define LAST_PROOF_INCARNATION 22
 #ifndef EXPIRIES
@@ -68,6 +68,8 @@ byte committed, entry_count, election_count, fault_count;
 /* The last proof of a process that has none now: a position and an incarnation. */
 bool has_last_proof[3];
 byte elected_last[3], proof_last[3], proof_incarnation, earlier_incarnation[3], expiry_count;
+/* The terms of unproven leaders, one bit each. Each starts a timeline. */
+int timeline_terms;
 
 inline forget_last_proof(n) {
   has_last_proof[n] = false; proof_last[n] = 0; proof_incarnation = (n == 0 -> 0 : proof_incarnation)
@@ -185,6 +187,12 @@ inline acknowledge(n) {
 /* The leader's queries tell member n the incarnation of member 0, unless it knows a later one. */
 #define IS_LATEST_PROOF(n) (earlier_incarnation[n] <= proof_incarnation && (known_incarnation[n] == known_incarnation[0] || \
   known_incarnation[n] < known_incarnation[0] && known_incarnation[n] <= proof_incarnation))
+#define TIMELINE(position) (timeline_terms & (BIT(position / INDEX_LIMIT + 1) - 1))
+/* The leader self counts the last proof of member n. */
+#define COUNTS_PROOF(n) (HAS_LAST_PROOF(n) && (term[n] == term[self] || !GUARD(LAST_PROOF_TERM)) && \
+  (elected_last[self] >= proof_last[n] || !GUARD(LAST_PROOF_POSITION)) && \
+  (TIMELINE(elected_last[self]) == TIMELINE(proof_last[n]) || !GUARD(LAST_PROOF_TIMELINE)))
+#define COUNTS_PROOFS(a, b) (COUNTS_PROOF(a) && COUNTS_PROOF(b) && (a != 0 && b != 0 || IS_LATEST_PROOF(a + b) || !GUARD(LAST_PROOF_INCARNATION)))
 #define MAY_FAIL (is_first && fault_count < FAULTS)
 #define AWAITS(n) (is_leader[self] && proposed_last[self] / INDEX_LIMIT == term[self] && !CONTAINS(acknowledgements[self], BIT(n)))
 #define HAS_COMMITTED(n) ((acknowledgements[n] & (acknowledgements[n] - 1)) != 0)
@@ -204,6 +212,7 @@ end:
       term[self] = MAX(term[self], term[peer]) + 1; term[peer] = term[self];
       record_last_proof(self); elected_last[self] = (EXPIRIES -> last[self] : 0);
       is_unproven[self] = is_unproven[self] || GUARD(UNPROVEN_VOTE) && is_unproven[peer];
+      timeline_terms = timeline_terms | (EXPIRIES && is_unproven[self] -> BIT(term[self]) : 0);
       is_leader[self] = true; proposed_entries[self] = entries[self]; proposed_last[self] = last[self]
     }
   :: d_step { is_first && is_leader[self] && !AWAITS(self) && entry_count < ENTRIES -> append_entry(self) }
@@ -220,11 +229,8 @@ end:
 
   /* An unproven leader whose log covers the last proofs of a majority has every committed entry. */
   :: d_step {
-      EXPIRIES && is_leader[self] && is_unproven[self] && HAS_LAST_PROOF(self) && (elected_last[self] == proof_last[self] || !GUARD(LAST_PROOF_OWN_LOG)) &&
-      (!GUARD(LAST_PROOF_MAJORITY) ||
-       HAS_LAST_PROOF(peer) && (term[peer] == term[self] || !GUARD(LAST_PROOF_TERM)) &&
-       (elected_last[self] >= proof_last[peer] || !GUARD(LAST_PROOF_POSITION)) &&
-       (third == 0 || IS_LATEST_PROOF(self + peer) || !GUARD(LAST_PROOF_INCARNATION))) ->
+      EXPIRIES && is_leader[self] && is_unproven[self] &&
+      (COUNTS_PROOFS(self, peer) || COUNTS_PROOFS(peer, third) || !GUARD(LAST_PROOF_MAJORITY) && COUNTS_PROOF(self)) ->
       assert(CONTAINS(proposed_entries[self], committed))
     }
   /* A stop outlasts the marker. */

@@ -185,6 +185,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A large drift bound terminated commands without any fault](large-drift-ended-commands.md)
 - [A large frame on a slow link looked like a frozen gateway](large-frames-looked-like-a-frozen-gateway.md)
 - [Idle connections excluded every client when exactly one descriptor was free](last-free-descriptor.md)
+- [The last proof of an earlier timeline gave two holders](last-proof-of-an-earlier-timeline.md)
 - [A pipelined flood gets its rejections late](late-rejections-of-pipelined-floods.md)
 - [A replacement that had yielded did not lead again](late-stop-of-a-restored-replica.md)
 - [Watches named former leaders as current](late-watches-not-stale.md)

@@ -7,6 +7,8 @@ package recovery
 // If the leader's log covers the last proofs of a majority, none of which is superseded, that majority would have resumed
 // by its markers and elected it. So it has every committed entry. That changes no rule of recovery: the state machine
 // must still handle the unproven history, and find out whether another one has served. spec/continuation.pml is the model.
+//
+// Positions and incarnations are comparable only within a timeline: a group that has lost every marker draws its numbers again.
 
 import (
 	"maps"
@@ -20,7 +22,8 @@ type LastProof struct {
 	Incarnation Incarnation
 	// Last is at or beyond each entry that the member may have acknowledged to a proven leader.
 	Last raftlog.Position
-	// EarlierIncarnations has, for each node, the highest number that the member knew at its start or has seen superseded since.
+	// EarlierIncarnations has, for each node, the highest number that the member knew at the start of that proof or of its process,
+	// or has seen superseded since.
 	EarlierIncarnations Incarnations
 }
 
@@ -44,7 +47,6 @@ func (m *Machine) loadLastProof() {
 		marker = m.options.ExpiredMarker
 	}
 	m.lastProof.EarlierIncarnations = Incarnations{}
-	maps.Copy(m.lastProof.EarlierIncarnations, marker.Incarnations)
 	if marker.Incarnation != 0 && !marker.IsHistoryUnproven {
 		if m.startProof(marker); !m.hasMarker {
 			m.endProof()
@@ -62,6 +64,10 @@ func (m *Machine) updateLastProof() {
 }
 
 func (m *Machine) startProof(marker Marker) {
+	if !m.lastProof.isCurrent {
+		clear(m.lastProof.EarlierIncarnations)
+		maps.Copy(m.lastProof.EarlierIncarnations, marker.Incarnations)
+	}
 	m.lastProof.Incarnation, m.lastProof.isCurrent, m.lastProof.Last = marker.Incarnation, true, marker.VoteFloor
 }
 
@@ -85,16 +91,10 @@ func (m *Machine) recordCandidacy(local Local) {
 	m.lastProof.candidacy = candidacy{local.Last, local.Membership}
 }
 
-// MayHaveEveryEntry reports whether this member was elected with the log that it had at the end of its last proof.
-func (m *Machine) MayHaveEveryEntry(local Local) bool {
-	elected, own := m.lastProof.candidacy, m.getLastProof()
-	return local.IsLeader && own.Incarnation != 0 && elected.last == own.Last // Guard LAST_PROOF_OWN_LOG
-}
-
 // HasEveryEntry reports whether an unproven leader's log has every entry that its last proven history has committed.
 // It reads the replies to QueryMembers.
 func (m *Machine) HasEveryEntry(local Local) bool {
-	if !m.MayHaveEveryEntry(local) {
+	if !local.IsLeader {
 		return false
 	}
 	elected, proofs := m.lastProof.candidacy, map[string]LastProof{m.options.Node: m.getLastProof()}
@@ -104,6 +104,9 @@ func (m *Machine) HasEveryEntry(local Local) bool {
 			proofs[node] = reply.LastProof
 		}
 	}
+	maps.DeleteFunc(proofs, func(_ string, proof LastProof) bool {
+		return proof.Last.Term.Timeline() != elected.last.Term.Timeline() // Guard LAST_PROOF_TIMELINE
+	})
 	return elected.membership.HasMajority(func(node string) bool { // Guard LAST_PROOF_MAJORITY
 		proof := proofs[node]
 		for _, witness := range proofs {

@@ -26,6 +26,7 @@ func newLeaderAfterStop(expired Marker, last raftlog.Position) *testMember {
 
 func TestLeaderHasEveryEntryOnlyByTheLastProofsOfAMajority(t *testing.T) {
 	later := raftlog.Position{Term: testTerm, Index: testPosition.Index + 1}
+	laterTimeline := raftlog.Position{Term: later.Term.AddTimelines(1), Index: later.Index} // An unproven leader starts one.
 	unproven, belowFloor := newExpiredMarker(), newExpiredMarker()
 	unproven.IsHistoryUnproven, belowFloor.VoteFloor = true, later
 	withoutPeers := newExpiredMarker()
@@ -40,7 +41,7 @@ func TestLeaderHasEveryEntryOnlyByTheLastProofsOfAMajority(t *testing.T) {
 		"the leader has rebooted":        {Marker{}, testPosition, func(*Reply) {}, false},
 		"the leader was unproven":        {unproven, testPosition, func(*Reply) {}, false},
 		"the leader was below its floor": {belowFloor, testPosition, func(*Reply) {}, false},
-		"another leader has written":     {newExpiredMarker(), later, func(*Reply) {}, false},
+		"another leader has written":     {newExpiredMarker(), laterTimeline, func(*Reply) {}, false},
 		"the peer has rebooted":          {newExpiredMarker(), testPosition, func(r *Reply) { r.LastProof = LastProof{} }, false},
 		"an unknown peer has rebooted":   {withoutPeers, testPosition, func(r *Reply) { r.LastProof = LastProof{} }, false},
 		"the peer has a later entry":     {newExpiredMarker(), testPosition, func(r *Reply) { r.LastProof.Last = later }, false},

@@ -1975,10 +1975,10 @@ type Header struct {
 	GlobalLogTimeMs uint64 `protobuf:"varint,7,opt,name=global_log_time_ms,json=globalLogTimeMs,proto3" json:"global_log_time_ms,omitempty"`
 	// The last Entry.wall_time_us. From version 6.
 	WallTimeUs int64 `protobuf:"varint,8,opt,name=wall_time_us,json=wallTimeUs,proto3" json:"wall_time_us,omitempty"`
-	// The history before history_id, if the log has every entry of that one. From version 7.
-	ContinuedHistoryId *uint64 `protobuf:"fixed64,9,opt,name=continued_history_id,json=continuedHistoryId,proto3,oneof" json:"continued_history_id,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Histories before history_id of which the log has every entry. From version 7.
+	ContinuedHistoryIds []uint64 `protobuf:"fixed64,9,rep,packed,name=continued_history_ids,json=continuedHistoryIds,proto3" json:"continued_history_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -2067,11 +2067,11 @@ func (x *Header) GetWallTimeUs() int64 {
 	return 0
 }
 
-func (x *Header) GetContinuedHistoryId() uint64 {
-	if x != nil && x.ContinuedHistoryId != nil {
-		return *x.ContinuedHistoryId
+func (x *Header) GetContinuedHistoryIds() []uint64 {
+	if x != nil {
+		return x.ContinuedHistoryIds
 	}
-	return 0
+	return nil
 }
 
 type TableStart struct {
@@ -3193,7 +3193,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\vstart_index\x18\x03 \x01(\x04R\n" +
 	"startIndex\x123\n" +
 	"\x16inherited_until_age_ms\x18\x04 \x01(\x04R\x13inheritedUntilAgeMs\x12-\n" +
-	"\x12inherited_revision\x18\x05 \x01(\x03R\x11inheritedRevision\"\xec\x02\n" +
+	"\x12inherited_revision\x18\x05 \x01(\x03R\x11inheritedRevision\"\xd0\x02\n" +
 	"\x06Header\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12*\n" +
 	"\x04view\x18\x02 \x01(\v2\x16.meridian.v1.DirectoryR\x04view\x12.\n" +
@@ -3204,9 +3204,8 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\atime_ms\x18\x06 \x01(\x04R\x06timeMs\x12+\n" +
 	"\x12global_log_time_ms\x18\a \x01(\x04R\x0fglobalLogTimeMs\x12 \n" +
 	"\fwall_time_us\x18\b \x01(\x03R\n" +
-	"wallTimeUs\x125\n" +
-	"\x14continued_history_id\x18\t \x01(\x06H\x00R\x12continuedHistoryId\x88\x01\x01B\x17\n" +
-	"\x15_continued_history_id\"\x97\x03\n" +
+	"wallTimeUs\x122\n" +
+	"\x15continued_history_ids\x18\t \x03(\x06R\x13continuedHistoryIds\"\x97\x03\n" +
 	"\n" +
 	"TableStart\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12$\n" +
@@ -3475,7 +3474,6 @@ func file_internal_regional_lockstate_statepb_state_proto_init() {
 		(*Command_AcknowledgeCopies)(nil),
 		(*Command_CreateTables)(nil),
 	}
-	file_internal_regional_lockstate_statepb_state_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

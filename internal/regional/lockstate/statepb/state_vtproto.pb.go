@@ -777,9 +777,10 @@ func (m *Header) CloneVT() *Header {
 			r.View = proto.Clone(rhs).(*v1.Directory)
 		}
 	}
-	if rhs := m.ContinuedHistoryId; rhs != nil {
-		tmpVal := *rhs
-		r.ContinuedHistoryId = &tmpVal
+	if rhs := m.ContinuedHistoryIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ContinuedHistoryIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2353,8 +2354,14 @@ func (this *Header) EqualVT(that *Header) bool {
 	if this.WallTimeUs != that.WallTimeUs {
 		return false
 	}
-	if p, q := this.ContinuedHistoryId, that.ContinuedHistoryId; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+	if len(this.ContinuedHistoryIds) != len(that.ContinuedHistoryIds) {
 		return false
+	}
+	for i, vx := range this.ContinuedHistoryIds {
+		vy := that.ContinuedHistoryIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4704,11 +4711,14 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ContinuedHistoryId != nil {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.ContinuedHistoryId))
+	if len(m.ContinuedHistoryIds) > 0 {
+		for iNdEx := len(m.ContinuedHistoryIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ContinuedHistoryIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ContinuedHistoryIds)*8))
 		i--
-		dAtA[i] = 0x49
+		dAtA[i] = 0x4a
 	}
 	if m.WallTimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallTimeUs))
@@ -6535,8 +6545,8 @@ func (m *Header) SizeVT() (n int) {
 	if m.WallTimeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WallTimeUs))
 	}
-	if m.ContinuedHistoryId != nil {
-		n += 9
+	if len(m.ContinuedHistoryIds) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.ContinuedHistoryIds)*8)) + len(m.ContinuedHistoryIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11277,16 +11287,57 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 9:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ContinuedHistoryId", wireType)
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.ContinuedHistoryIds = append(m.ContinuedHistoryIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.ContinuedHistoryIds) == 0 {
+					m.ContinuedHistoryIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.ContinuedHistoryIds = append(m.ContinuedHistoryIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContinuedHistoryIds", wireType)
 			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.ContinuedHistoryId = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17956,16 +18007,57 @@ func (m *Header) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 		case 9:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ContinuedHistoryId", wireType)
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.ContinuedHistoryIds = append(m.ContinuedHistoryIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.ContinuedHistoryIds) == 0 {
+					m.ContinuedHistoryIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.ContinuedHistoryIds = append(m.ContinuedHistoryIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContinuedHistoryIds", wireType)
 			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.ContinuedHistoryId = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
