@@ -90,15 +90,25 @@ func (c *Client) Region() string {
 }
 
 // Close closes every session as [Session.Close] does, and then the
-// connection. It waits at most 2 s. After an error, the locks that were not freed
+// connection. It waits at most 2 s, and as much longer as the stop timeout of an
+// unreleased grant exceeds the default. After an error, the locks that were not freed
 // expire with their sessions. Calls in progress fail with ErrClosed. An election of
 // [Client.RunElector] is freed only after its call of Lead has returned.
 func (c *Client) Close() error { return c.closeOnce() }
 
 func (c *Client) shutDown() error {
-	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
-	defer cancel()
-	err := c.awaitCall(ctx, c.core.Close, nil)
+	result := make(resultChannel, 1)
+	c.beginUpdate()
+	c.core.Close(result)
+	// The connection must renew the sessions until their stop timeouts have passed.
+	timeout := time.After(closeTimeout + max(c.core.GetCloseDelay()-DefaultStopTimeout, 0))
+	c.endUpdate()
+	var err error
+	select {
+	case err = <-result:
+	case <-timeout:
+		err = context.DeadlineExceeded
+	}
 
 	c.beginUpdate()
 	defer c.eventQueues.waitUntilDrained()

@@ -42,7 +42,7 @@ func (t *term) StartPreparation(finish func(isReady bool)) (isStarted bool) {
 func (t *term) DiscardPreparation() { t.endCampaign(nil) }
 
 func (t *term) StartWork(finish func()) {
-	endTerm := t.grant.createContext(context.WithoutCancel(t.ctx))
+	t.grant.createContext(context.WithoutCancel(t.ctx))
 	var ctx context.Context
 	ctx, t.stopWork = context.WithCancelCause(t.grant.ctx)
 	go func() {
@@ -50,8 +50,7 @@ func (t *term) StartWork(finish func()) {
 		releaseDelay := DefaultStopTimeout
 		defer t.finishCallback(func() {
 			if releaseDelay != 0 {
-				t.grant.hasEndedEarly = true
-				endTerm(ErrNotHeld)
+				t.grant.acquisition.EndBeforeRelease()
 			}
 			t.stopWork(nil)
 			t.endCampaign(nil)

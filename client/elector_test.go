@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cinderholt/meridian/client"
@@ -44,6 +45,7 @@ func TestGoexitEndsTheTermBeforeItsRelease(t *testing.T) {
 	config := client.ElectorConfig{Set: "us-east/books", Elections: []string{"a"}, Label: "worker"}
 	config.Lead = func(work context.Context, _ string, leadership *client.Leadership) {
 		context.AfterFunc(work, func() {
+			assert.ErrorIs(t, leadership.Proclaim(ctx, []byte("late")), client.ErrNotHeld)
 			wasValid <- leadership.Valid() || leadership.Context().Err() == nil
 			shutDown()
 		})

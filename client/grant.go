@@ -15,8 +15,6 @@ type Grant struct {
 	acquisition clientcore.Acquisition
 	// ctx is created by the first call of Context.
 	ctx context.Context
-	// hasEndedEarly is set if an elector has ended the term, but keeps its lock for the stop timeout.
-	hasEndedEarly bool
 
 	// Set while an asynchronous acquisition is in progress.
 	onAcquired       func(*Grant, error)
@@ -45,9 +43,9 @@ func (g *Grant) Remaining() time.Duration {
 	c := g.client
 	for {
 		c.mutex.Lock()
-		deadline, hasEndedEarly := g.acquisition.Deadline(), g.hasEndedEarly
+		deadline := g.acquisition.Deadline()
 		c.mutex.Unlock()
-		if deadline == 0 || hasEndedEarly {
+		if deadline == 0 {
 			return 0
 		}
 		now := clock.Now()
@@ -75,7 +73,7 @@ func (g *Grant) Context() context.Context {
 }
 
 // createContext requires the client's mutex.
-func (g *Grant) createContext(parent context.Context) context.CancelCauseFunc {
+func (g *Grant) createContext(parent context.Context) {
 	ctx, cancel := context.WithCancelCause(parent)
 	g.ctx = ctx
 	g.client.grantContextCount++
@@ -83,7 +81,6 @@ func (g *Grant) createContext(parent context.Context) context.CancelCauseFunc {
 		g.client.grantContextCount--
 		cancel(cause)
 	})
-	return cancel
 }
 
 // Release ends the grant at once, and returns nil when the release is durable.

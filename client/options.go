@@ -11,6 +11,9 @@ const DefaultTTL = 10 * time.Second
 // DefaultStopTimeout is the stop timeout of a session created without WithStopTimeout.
 const DefaultStopTimeout = 500 * time.Millisecond
 
+// maxStopTimeout keeps the end of a stop timeout from overflowing.
+const maxStopTimeout = 24 * time.Hour
+
 // SessionOption configures Client.NewSession.
 type SessionOption func(*sessionOptions)
 
@@ -29,6 +32,7 @@ func WithTTL(ttl time.Duration) SessionOption {
 
 // WithStopTimeout sets how long the work under a grant needs to stop. A close of the
 // session or client waits that long for the grant's release, before it frees the lock.
+// The session is renewed meanwhile. timeout must be at most 24 hours.
 func WithStopTimeout(timeout time.Duration) SessionOption {
 	return func(options *sessionOptions) { options.stopTimeout = timeout }
 }

@@ -24,8 +24,8 @@ func (c *Client) NewSession(options ...SessionOption) (*Session, error) {
 	for _, option := range options {
 		option(&merged)
 	}
-	if merged.stopTimeout < 0 {
-		return nil, fmt.Errorf("%w: the stop timeout (%s) must not be negative", ErrInvalidArgument, merged.stopTimeout)
+	if merged.stopTimeout < 0 || merged.stopTimeout > maxStopTimeout {
+		return nil, fmt.Errorf("%w: the stop timeout (%s) must be from 0 to %s", ErrInvalidArgument, merged.stopTimeout, maxStopTimeout)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -33,7 +33,7 @@ func (c *Client) NewSession(options ...SessionOption) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	state.OutlivesProcess, state.StopTimeout = !merged.releaseOnExit, min(merged.stopTimeout, merged.ttl)
+	state.OutlivesProcess, state.StopTimeout = !merged.releaseOnExit, merged.stopTimeout
 	return &Session{client: c, state: state}, nil
 }
 

@@ -54,7 +54,3 @@ The fix is the margin in each response, which is a change of the protocol. Not b
 
 A client has one address, and the balancer decides. Keeping failed attempts open would raise the gateway's count, but its last client would need as many connections as a healthy gateway has.
 A cut-off gateway could refuse connections, which helps only with a balancer that retries another. Not built.
-
-## A long stop timeout in Go
-
-`Session.Close` could renew during its delay. `Client.Close` ends within 2 s, so it would also need to reject a grant whose validity is too short, as the adapters do. Not attempted yet.

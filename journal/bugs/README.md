@@ -282,6 +282,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [The command line of 0.5.0 reported an aborted deletion as done](previous-cli-reports-aborted-deletion.md)
 - [A move's source renewed a session that was closed at the next owner](previous-owner-renewed-a-closed-session.md)
 - [A previous owner reported a live session as expired](previous-owner-reports-expiry.md)
+- [`Proclaim` succeeded after `runtime.Goexit` had ended the term](proclaim-after-goexit.md)
 - [After 257 deletions, every new namespace delayed minimum holds](pruned-tombstones-delayed-minimum-holds.md)
 - [Pushed states kept a stalled watch current](pushed-input-kept-watches-current.md)
 - [Bursts of Python campaigns and terms blocked the renewals](python-bursts-block-renewals.md)
@@ -450,6 +451,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Status queries ended another identity's locks](status-queries-stall-a-group.md)
 - [One burst kept a steady connection bulk](steady-connection-stayed-bulk.md)
 - [A stop of the servers ended locks with a long TTL](stop-ended-long-holders.md)
+- [A Go session's stop timeout could outlast its lock](stop-timeout-outlasted-the-lock.md)
 - [Two stop timeouts used the margin for clock drift](stop-timeouts-used-the-drift-margin.md)
 - [A stopped HTTP holder blocked its successor](stopped-http-holder-blocked-its-successor.md)
 - [Replica stores from another founding](stores-of-other-foundings.md)

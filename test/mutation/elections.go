@@ -11,7 +11,7 @@ func init() {
 		{"one-list-upload", "regional/electionset/uploads.go", "now.Sub(pending.askedAt) < responseTimeout", "false"},
 		{"REVOCATION_WAITS", "client/clientcore/elector_campaign.go", "if now >= c.revokedUntil {", "if now >= c.revokedUntil || true {"},
 		{"close-waits-for-revocations", "client/clientcore/elector.go", " && len(e.revokedCampaigns) == 0", ""},
-		{"REVOCATION_ENDS_GRANT", "client/clientcore/grant.go", "if a.phase != phaseHeld {", "if a.phase != phaseHeld && a.phase != phaseRevoked {"},
+		{"REVOCATION_ENDS_GRANT", "client/clientcore/grant.go", "if !a.isActive() {\n\t\treturn 0", "if !a.isActive() && a.phase != phaseRevoked {\n\t\treturn 0"},
 		{"REVOCATION_ENDS_VALIDITY", "regional/lockstate/reads.go", "; record.State != lockstore.StateRevoked {", "; record.State != lockstore.StateRevoked || true {"},
 		{"REVOCATION_OUTLASTS_VALIDITY", "regional/electionset/move.go", "p.checkTimeout(revoked.NotBefore)", "true"},
 		{"revocation-delays-handover", "regional/electionset/assignment.go", " || isDelayed", ""},

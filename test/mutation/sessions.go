@@ -28,6 +28,7 @@ func init() {
 		{"revocation-from-snapshot", "regional/lockstate/election_move.go", "\t\t\tt.addRevokedGrant(index, clock.Never)", "t.addRevokedGrant(index, clock.Instant(0))"},
 		{"revocation-applied-at", "regional/lockstate/election_move.go", "t.addRevokedGrant(index, c.Now)", "t.addRevokedGrant(index, 0)"},
 		{"CLOSE_CANCELS_UNDELIVERED", "client/clientcore/close.go", "if grant.IsUndelivered {", "if false {"},
+		{"CLOSE_RENEWS_DURING_STOP_TIMEOUT", "client/clientcore/close.go", "a.closure.getRemainingDelay() > 0 &&", "false &&"},
 		{"close-waits-for-stop-timeout", "client/clientcore/close.go", "unreleasedCount > 0 && ", "unreleasedCount < 0 && "},
 		{"election-move-after-arrival", "regional/lockstate/ownership.go", "created.arrivedAt = now", ""},
 	}...)

@@ -47,6 +47,8 @@ type Acquisition struct {
 	slot                uint16
 	// delaysClose is set from the close that has ended the grant until the first release.
 	delaysClose bool
+	// hasEndedEarly is set by EndBeforeRelease.
+	hasEndedEarly bool
 	call
 	acquireID uint64
 	token     int64

@@ -5,6 +5,7 @@ import (
 	"container/heap"
 	"errors"
 	"slices"
+	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
@@ -38,6 +39,16 @@ func (c *Core) Close(done Handler) {
 
 // IsClosed reports whether Close was called.
 func (c *Core) IsClosed() bool { return c.isClosed }
+
+// GetCloseDelay returns the longest remaining stop timeout of the closing sessions.
+func (c *Core) GetCloseDelay() (delay time.Duration) {
+	for _, a := range c.listNamespaceSessions() {
+		if !a.isEnded && a.closure != nil {
+			delay = max(delay, a.closure.getRemainingDelay())
+		}
+	}
+	return delay
+}
 
 // Abort follows Close, and completes the calls that are still unanswered.
 func (c *Core) Abort() {
@@ -110,8 +121,8 @@ func (c *Core) startClosure(a *namespaceSession) {
 		c.endNamespaceSession(a, ErrClosed)
 		return
 	}
-	a.closure, a.renewAt = &closure{unreleasedCount: unreleasedCount, cancellationCount: cancellationCount}, clock.Never
-	a.closure.call = call{core: c, operation: a.closure, namespaceSession: a, dueAt: c.now.Add(a.session.StopTimeout)}
+	a.closure = &closure{unreleasedCount: unreleasedCount, cancellationCount: cancellationCount, stopAt: c.now.Add(a.session.StopTimeout)}
+	a.closure.call = call{core: c, operation: a.closure, namespaceSession: a, dueAt: a.closure.stopAt}
 	a.commands.moveToBack(&a.closure.call)
 	a.closure.schedule()
 }
@@ -124,6 +135,22 @@ type closure struct {
 	unreleasedCount int
 	// cancellationCount counts the unanswered CANCELs of acquisitions with a minimum hold.
 	cancellationCount int
+	// stopAt is the end of the stop timeout.
+	stopAt clock.Instant
+}
+
+// getRemainingDelay returns how much longer the work under the ended grants may run.
+func (c *closure) getRemainingDelay() time.Duration {
+	if c.unreleasedCount == 0 {
+		return 0
+	}
+	return max(c.stopAt.Sub(c.core.now), 0)
+}
+
+// isRenewable is false once a is closing, unless its deadline could pass during the stop timeout or the close that follows.
+// Guard CLOSE_RENEWS_DURING_STOP_TIMEOUT.
+func (a *namespaceSession) isRenewable() bool {
+	return a.closure == nil || a.closure.getRemainingDelay() > 0 && a.deadline < a.closure.stopAt.Add(a.getRenewalInterval())
 }
 
 // schedule sends the command after the last of those CANCELs, and after the stop timeout if work may still run.

@@ -43,3 +43,23 @@ func TestCloseWithoutAGrantIsSentAtOnce(t *testing.T) {
 	h.session.Close(nil)
 	h.expectRequest(operationClose)
 }
+
+func TestCloseRenewsDuringALongStopTimeout(t *testing.T) {
+	const step = 10 * time.Millisecond
+	h := newHarness(t)
+	h.session.StopTimeout = 3 * testTTL
+	h.acquireGrant()
+	h.core.Close(nil)
+	for remaining := h.session.StopTimeout; remaining > 0; remaining -= step {
+		h.Equal(remaining, h.core.GetCloseDelay())
+		h.Empty(h.takeRequests())
+		for _, renewal := range h.renewals {
+			h.answerRenewal(renewal, testValidityMs, 1)
+		}
+		h.renewals = nil
+		h.advanceTime(step)
+	}
+	h.expectRequest(operationClose)
+	h.advanceTime(testTTL)
+	h.Empty(h.renewals, "an unanswered close must not prolong the locks")
+}

@@ -20,17 +20,27 @@ func (a *Acquisition) Slot() int { return int(a.slot) }
 // Deadline returns the instant before which the grant is valid, or 0 if it has
 // ended. Renewals move it forward.
 func (a *Acquisition) Deadline() clock.Instant {
-	if a.phase != phaseHeld {
+	if !a.isActive() {
 		return 0
 	}
 	return a.namespaceSession.deadline
+}
+
+func (a *Acquisition) isActive() bool { return a.phase == phaseHeld && !a.hasEndedEarly }
+
+// EndBeforeRelease ends the grant, but keeps its locks until Release, so that its work has time to stop.
+func (a *Acquisition) EndBeforeRelease() {
+	if a.isActive() {
+		a.endGrant(errReleased)
+		a.hasEndedEarly = true
+	}
 }
 
 // SetEndHook makes the core call hook when the grant ends, or now if it has.
 // Unlike a Handler, hook runs synchronously, before any release or close is
 // output, and must not call the core.
 func (a *Acquisition) SetEndHook(hook func(cause error)) {
-	if a.phase == phaseHeld {
+	if a.isActive() {
 		a.endHook = hook
 	} else {
 		hook(a.endCause)
@@ -80,7 +90,7 @@ func (a *Acquisition) sendRelease(successor string, done Handler) {
 // revokeGrant ends the grant, so that no renewal extends it, and returns its last deadline.
 // The session holds the lock until sendRelease.
 func (a *Acquisition) revokeGrant() (lastDeadline clock.Instant) {
-	lastDeadline, a.releaseErr = a.Deadline(), errGrantRevoked
+	lastDeadline, a.releaseErr = a.namespaceSession.deadline, errGrantRevoked
 	a.endGrant(errGrantRevoked)
 	a.setPhase(phaseRevoked)
 	return lastDeadline
@@ -115,7 +125,7 @@ func (a *Acquisition) endGrant(cause error) {
 		a.endHook(cause)
 		a.endHook = nil
 	}
-	if a.Observer != nil && a.phase == phaseHeld { // A close ends a revoked grant again.
+	if a.Observer != nil && a.isActive() { // A close ends a revoked grant again.
 		a.Observer.ObserveEnd(cause)
 	}
 	if a.election != nil {

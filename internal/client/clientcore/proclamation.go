@@ -39,7 +39,7 @@ func (a *Acquisition) Proclaim(proclamation *Proclamation, done Handler) {
 	p, election := proclamation, a.getElectionState()
 	p.call, p.grant = call{core: a.core, operation: p, done: done, namespaceSession: a.namespaceSession}, a
 	switch {
-	case a.phase != phaseHeld:
+	case !a.isActive():
 		p.completeCall(a.endCause)
 	case len(election.proclamations) >= maxQueuedProclamations:
 		p.completeCall(fmt.Errorf("%w: the grant has reached its limit of %d unfinished proclamations", ErrResourceExhausted, maxQueuedProclamations))

@@ -62,7 +62,7 @@ func (c *Core) isTooOldToReuse(a *namespaceSession) bool {
 
 // scheduleRenewal makes a's next renewal happen no later than renewAt.
 func (c *Core) scheduleRenewal(a *namespaceSession, renewAt clock.Instant) {
-	if a.isConfirmed() && !a.isEnded && a.closure == nil {
+	if a.isConfirmed() && !a.isEnded && a.isRenewable() {
 		a.renewAt = min(a.renewAt, renewAt)
 		c.scheduleMaintenance(a)
 	}
@@ -99,7 +99,7 @@ func (c *Core) sendDueRenewals(shard *namespaceSessionShard) {
 	for _, a := range shard.namespaceSessions {
 		if a.renewAt <= c.now.Add(renewalWindow) {
 			a.renewAt = c.getNextRenewalTime(a)
-			if !a.isIdle() {
+			if !a.isIdle() && a.isRenewable() {
 				due = append(due, a)
 			}
 		}
@@ -151,7 +151,7 @@ func (c *Core) handleRenewalResponse(r renewal, response *meridianv1.Response) {
 	}
 	for i, a := range r.namespaceSessions {
 		switch {
-		case a.isEnded || a.closure != nil:
+		case a.isEnded || !a.isRenewable():
 		case response.Renewals[i] == 0:
 			c.endNamespaceSession(a, errSessionExpired)
 		default:
