@@ -20,6 +20,7 @@ const (
 // reports the problems that those connections would conceal.
 func (s *Server) monitorCredentials() {
 	var previousIDs []string
+	var reload credentialReload
 	ticks := time.Tick(credentialCheckInterval)
 	for checkCount := 1; ; checkCount++ {
 		select {
@@ -27,7 +28,7 @@ func (s *Server) monitorCredentials() {
 			return
 		case <-ticks:
 		}
-		err := s.credentials.Reload()
+		err := s.reloadCredentials(&reload)
 		ids := s.credentials.ListRevocations()
 		hasChanged := !slices.Equal(ids, previousIDs)
 		if previousIDs = ids; hasChanged {
@@ -49,5 +50,36 @@ func (s *Server) monitorCredentials() {
 		if expiry := s.credentials.Expiry(); time.Until(expiry) < expiryWarningPeriod {
 			s.logger.Warn("the node certificate must be reissued", "expiry", expiry)
 		}
+	}
+}
+
+// credentialReload is the state of monitorCredentials' read of the TLS files.
+type credentialReload struct {
+	// result is nil unless a read is in progress.
+	result       chan error
+	timeoutCount int
+}
+
+// reloadCredentials waits at most one interval, so that a stalled disk delays no revocation from a peer.
+// A read that is still in progress returns nil, and the next call waits for it again.
+func (s *Server) reloadCredentials(reload *credentialReload) error {
+	if reload.result == nil {
+		result := make(chan error, 1)
+		reload.result = result
+		go func() { result <- s.credentials.Reload() }()
+	}
+	select {
+	case err := <-reload.result:
+		if reload.timeoutCount > 0 {
+			s.logger.Info("the stalled read of the TLS files has finished")
+		}
+		*reload = credentialReload{}
+		return err
+	case <-time.After(credentialCheckInterval):
+		if reload.timeoutCount%checksPerWarning == 0 {
+			s.logger.Warn("a read of the TLS files has stalled; the previous ones stay in use, and only peers can add revocations")
+		}
+		reload.timeoutCount++
+		return nil
 	}
 }
