@@ -12,6 +12,7 @@ token 1 must pass. In B token 2 is accepted and then lost, and that check must f
 | Marks are deleted, or a table or a manifest is created again | The same, before the lock's first use | Yes |
 | A Redis Cluster is emptied and restarted | A new cluster | Yes, unless each hash slot had a set-up key |
 | Files are restored, or a replica becomes the primary through a restart | A crash at the time of the copy, and a restart | Only for a fence that passes after a crash without an operator. One that recorded `run_id` or `pg_postmaster_start_time()` would be safe, and would stop all holders at each restart. It was not built |
+| MySQL fails back to a former primary that has received nothing since the failover | That primary was unreachable for a while, and no replica was promoted | Yes, if it was neither restarted nor made a replica. On two MySQL 9.6 servers with replication, it accepted token 6 after the promoted one had accepted 7. Once it had received the remedy's `UPDATE`, it rejected every call. A restart is the case above, and a holder lacks the privileges to see replication |
 | `CreateTable` runs on a restored dump without an origin | The upgrade of a table of 0.7.0 | Only while that call does the upgrade. A separate statement for the operator would close it, and was not built |
 
 A fence that asks the cluster, as `servicefence` does, is outside this argument. A store's script cannot do that, and an answer that its caller fetches can be outdated by a pause.

@@ -2,6 +2,7 @@ package knownissues
 
 import (
 	"context"
+	"database/sql"
 	"testing"
 	"time"
 
@@ -10,9 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cinderholt/meridian/fence/mysqlfence"
 	"github.com/cinderholt/meridian/fence/pgfence"
 	"github.com/cinderholt/meridian/fence/redisfence"
 	"github.com/cinderholt/meridian/internal/testutil/knownissuetest"
+	"github.com/cinderholt/meridian/internal/testutil/mysqltest"
 	"github.com/cinderholt/meridian/internal/testutil/postgrestest"
 	"github.com/cinderholt/meridian/internal/testutil/valkeytest"
 )
@@ -28,6 +31,20 @@ func TestRestoredStoreAdmitsNoStaleHolder(t *testing.T) {
 	require.NoError(t, store.Do(t.Context(), "DEBUG", "RELOAD", "NOSAVE").Err())
 	err := redisfence.Advance(t.Context(), store, locks, 1)
 	knownissuetest.ExpectFailure(t, knownissuetest.Check(err != nil, "the restored snapshot has accepted the stale token"), "accepted the stale token")
+}
+
+// The second server stands for the promoted replica. The first has received none of its commits, so the failback leaves it unchanged.
+func TestFailbackToALaggingMySQLPrimaryAdmitsNoStaleHolder(t *testing.T) {
+	t.Parallel()
+	formerPrimary, promoted := mysqltest.Open(t, mysqltest.StartForTest(t)), mysqltest.Open(t, mysqltest.StartForTest(t))
+	for _, database := range []*sql.DB{formerPrimary, promoted} {
+		require.NoError(t, mysqlfence.CreateTable(t.Context(), database))
+		require.NoError(t, mysqlfence.Advance(t.Context(), database, fencedLock, 1))
+	}
+	require.NoError(t, mysqlfence.Advance(t.Context(), promoted, fencedLock, 2))
+	require.NoError(t, mysqlfence.Advance(t.Context(), promoted, fencedLock, 3))
+	err := mysqlfence.Advance(t.Context(), formerPrimary, fencedLock, 2)
+	knownissuetest.ExpectFailure(t, knownissuetest.Check(err != nil, "the former primary has accepted the stale token"), "accepted the stale token")
 }
 
 func connectDatabase(t *testing.T, url string) *pgx.Conn {
