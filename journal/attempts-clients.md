@@ -47,8 +47,9 @@ Both were reviewed again without a new idea. [No hold is both 14 minutes on a fa
 
 ## A mass loss with a low clock drift
 
-A client does not know `max_clock_drift`. Reserving all of the notices' time before the deadline would end 20,000 terms 2 s early at every setting, and does not fit a `fast` lease.
-The fix is the margin in each response, which is a change of the protocol. Not built.
+All of the notices' time is [now reserved before the deadline](bugs/mass-loss-used-the-drift-margin.md), up to 30% of the validity. More would leave no time for renewals.
+Sending the margin in each response would not help beyond that limit, nor when clocks really drift. The rest of the fix is to reject the terms and futures that do not fit,
+which would lower the documented 20,000 Python terms to 10,500 under `fast`, and Java's 10,500 futures to 7,500. Not built.
 
 ## A load balancer that selects the same gateway
 

@@ -217,6 +217,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Undoing a migration from 0.5.0 gave two holders](markers-without-expiry.md)
 - [A mass expiry on a slow link replaced the leader, and ended live holders](mass-expiry-after-a-stall-replaced-the-leader.md)
 - [Thousands of campaign threads learned of a loss after their successors had started](mass-loss-of-campaign-threads.md)
+- [The notices of a mass loss used the margin for clock drift](mass-loss-used-the-drift-margin.md)
 - [`member remove` returned while the node still voted](member-removal-returned-early.md)
 - [A job that died of SIGINT ran twice despite `--min-hold`](min-hold-after-sigint.md)
 - [A rejection understated the rest of a minimum hold](minimum-hold-remainder.md)
@@ -438,6 +439,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Groups that cannot commit](stalled-majority.md)
 - [A stalled secondary left a gap in its history](stalled-secondary-dropped-its-history.md)
 - [Stalled TLS files blocked a client's failover](stalled-tls-files-blocked-a-failover.md)
+- [A server's stalled TLS files delayed its peers' revocations, without a log line](stalled-tls-files-delayed-revocations.md)
 - [The activation of a standby could panic the Go client](standby-activation-had-two-writers.md)
 - [Fault runs on two cores lost locks](starved-link-emulator.md)
 - [A slow leader discarded the confirmations of its renewals](starved-read-rounds.md)

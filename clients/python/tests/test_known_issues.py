@@ -33,8 +33,8 @@ class LateNoticeError(AssertionError):
 
 
 @pytest.mark.xfail(raises=LateNoticeError, strict=True)
-def test_mass_loss_precedes_the_next_terms_with_a_low_clock_drift(monkeypatch: pytest.MonkeyPatch) -> None:
-    term_count, validity, max_clock_drift = 20_000, 10, 0.01
+def test_mass_loss_beyond_the_reserved_time_precedes_the_next_terms(monkeypatch: pytest.MonkeyPatch) -> None:
+    term_count, validity, max_clock_drift = 15_000, 3.5, 0.01
     monkeypatch.setattr(reserved_time, "current_terms", range(term_count))
     drift_margin = validity * 2 * max_clock_drift / (1 - max_clock_drift)
     if reserved_time.compute_reserved_time(validity, 0) + drift_margin < term_count * reserved_time.NOTICE_TIME:

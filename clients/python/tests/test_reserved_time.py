@@ -14,11 +14,17 @@ from tests.test_stop_notices import lead_election
 
 @pytest.mark.parametrize(
     ("term_count", "validity", "round_trip", "expected"),
-    [(20_000, 10, 0, 0), (6_000, 3.3, 0, 0), (10_000, 3.3, 0, 0.34), (20_000, 3.3, 0, 0.99), (20_000, 3.3, 1.5, 0.48)],
+    [(0, 10, 0, 0), (6_000, 3.3, 0, 0.6), (9_000, 3.3, 0, 0.9), (20_000, 3.3, 0, 0.99), (20_000, 3.3, 1.5, 0.48)],
 )
 def test_time_is_reserved_only_if_notices_need_it(monkeypatch, term_count, validity, round_trip, expected):
     monkeypatch.setattr(reserved_time, "current_terms", range(term_count))
     assert reserved_time.compute_reserved_time(validity, round_trip) == pytest.approx(expected)
+
+
+def test_mass_loss_precedes_the_next_terms_with_a_low_clock_drift(monkeypatch):
+    term_count, validity = 20_000, 10
+    monkeypatch.setattr(reserved_time, "current_terms", range(term_count))
+    assert reserved_time.compute_reserved_time(validity, 0) >= term_count * reserved_time.NOTICE_TIME
 
 
 def test_terms_shorten_deadlines_while_they_last(client, path, monkeypatch):
@@ -36,7 +42,7 @@ def test_terms_shorten_deadlines_while_they_last(client, path, monkeypatch):
 
 
 @pytest.mark.parametrize(
-    ("longest_validity", "validity", "expected"), [(10, 10, 0), (10, 3.5, 1.05), (10, 0.5, 1.05), (3.3, 0.5, 0.99)]
+    ("longest_validity", "validity", "expected"), [(10, 10, 2), (10, 3.5, 1.05), (10, 0.5, 1.05), (3.3, 0.5, 0.99)]
 )
 def test_reserved_time_follows_a_change_to_fast_and_outlasts_isolation(
     monkeypatch, longest_validity, validity, expected

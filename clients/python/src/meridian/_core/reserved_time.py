@@ -1,4 +1,4 @@
-"""Ends grants early if the notices of a mass loss would not fit before the next term."""
+"""Ends grants early, so that the notices of a mass loss precede the deadline. Clock drift may use all time after it."""
 
 import weakref
 
@@ -8,8 +8,6 @@ THREAD_NOTICE_TIME = 0.0003
 """The additional seconds for a term whose handler's thread must wake."""
 FAST_LEASE = 3.5
 """The default lease of the fast policy."""
-UNRESERVED_FRACTION = 0.2
-"""The next term follows a deadline by 0.22 of the validity. Notices may use this part of it."""
 MAX_RESERVED_FRACTION = 0.3
 MIN_REMAINING_FRACTION = 0.4
 """A response must leave this part of the validity, which covers two renewal intervals."""
@@ -31,8 +29,6 @@ def estimate_lease(validity: float, longest_validity: float) -> float:
 
 def compute_reserved_time(validity: float, round_trip: float) -> float:
     """Returns how long before the end of validity the grants of a namespace session must end."""
-    needed = (
-        len(current_terms) * NOTICE_TIME + len(threaded_terms) * THREAD_NOTICE_TIME - validity * UNRESERVED_FRACTION
-    )
+    needed = len(current_terms) * NOTICE_TIME + len(threaded_terms) * THREAD_NOTICE_TIME
     spare = validity * (1 - MIN_REMAINING_FRACTION) - round_trip
     return max(0.0, min(needed, spare, validity * MAX_RESERVED_FRACTION))

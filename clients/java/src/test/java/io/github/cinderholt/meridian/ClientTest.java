@@ -227,7 +227,7 @@ class ClientTest extends ServerFixture {
   }
 
   @Test
-  void manyEndNoticesShortenNoGrant() throws Exception {
+  void manyEndNoticesShortenGrantsOnlyByTheirStartTime() throws Exception {
     try (Session session = client.createSession()) {
       IntStream.range(0, 2000)
           .mapToObj(index -> session.acquireAsync(List.of(path + index), CallOptions.DEFAULT))
@@ -235,7 +235,9 @@ class ClientTest extends ServerFixture {
           .forEach(grant -> grant.join().onEnd());
       long sentAt = System.nanoTime();
       Duration remaining = client.createSession().acquire(path).getRemaining();
-      assertTrue(remaining.plusNanos(System.nanoTime() - sentAt).toMillis() > 9500);
+      final long startTimeMs = 800;
+      assertTrue(remaining.toMillis() <= 10_000 - startTimeMs);
+      assertTrue(remaining.plusNanos(System.nanoTime() - sentAt).toMillis() > 9500 - startTimeMs);
     }
   }
 

@@ -16,9 +16,6 @@ public final class EndStages {
   /** A start takes up to 2 ms on busy CPUs. This many fit in 0.22 of a validity of one second. */
   private static final int LATE_STARTS_PER_SECOND = 100;
 
-  /** The next grant follows a deadline by 0.22 of the validity. Stages may use this part of it. */
-  private static final double UNRESERVED_FRACTION = 0.08;
-
   private static final double MAX_RESERVED_FRACTION = 0.3;
 
   /** All stages together may take this part of the lease. It leaves 0.1 before the next grant. */
@@ -89,7 +86,7 @@ public final class EndStages {
   long getReservedMs(long validityMs, long roundTripMs) {
     longestValidityMs = Math.max(longestValidityMs, validityMs);
     leaseMs = Math.max(validityMs, Math.min(longestValidityMs, FAST_LEASE_MS));
-    double neededMs = PENDING_COUNT.get() * THREAD_START_MS - leaseMs * UNRESERVED_FRACTION;
+    double neededMs = PENDING_COUNT.get() * THREAD_START_MS;
     double spareMs = leaseMs * (1 - MIN_REMAINING_FRACTION) - roundTripMs;
     double limitMs = Math.min(spareMs, leaseMs * MAX_RESERVED_FRACTION);
     return Math.round(Math.max(0, Math.min(neededMs, limitMs)));

@@ -35,11 +35,11 @@ class EndStagesTest {
   }
 
   @Test
-  void onlyThousandsOfStagesReserveTime() {
+  void stagesStartBeforeTheDeadline() {
     addNotices(1900);
-    assertEquals(0, new EndStages().getReservedMs(10_000, 0));
+    assertEquals(760, new EndStages().getReservedMs(10_000, 0), 30);
     addNotices(5100);
-    assertEquals(2000, new EndStages().getReservedMs(10_000, 0), 30);
+    assertEquals(2800, new EndStages().getReservedMs(10_000, 0), 30);
   }
 
   @Test
