@@ -123,6 +123,9 @@ func (c *Core) startClosure(a *namespaceSession) {
 	}
 	a.closure = &closure{unreleasedCount: unreleasedCount, cancellationCount: cancellationCount, stopAt: c.now.Add(a.session.StopTimeout)}
 	a.closure.call = call{core: c, operation: a.closure, namespaceSession: a, dueAt: a.closure.stopAt}
+	if !a.isRenewable() {
+		a.renewAt = clock.Never
+	}
 	a.commands.moveToBack(&a.closure.call)
 	a.closure.schedule()
 }
