@@ -78,3 +78,28 @@ func TestSlowRequestCausesNoFailover(t *testing.T) {
 	require.NoError(t, checkSlowRequest(t, 2500*time.Millisecond))
 	knownissuetest.ExpectFailure(t, checkSlowRequest(t, 5*time.Second), `replaces its connection after 3\.\d+s`)
 }
+
+// checkSlowResponse receives parts of one response frame for receiveDuration. The standby answers after 100 ms, so
+// nothing shows that its link is faster.
+func checkSlowResponse(t *testing.T, receiveDuration time.Duration) (failure error) {
+	runWithFixture(t, func(f *fixture) {
+		l := f.connectWithStandby()
+		var first *connection
+		updateLink(l, func() { first = l.connection })
+		f.setState(1, gatewaySlow)
+		continueFrame := f.startResponseFrame(l)
+		for startedAt := time.Now(); failure == nil && time.Since(startedAt) < receiveDuration; {
+			continueFrame(10 * time.Millisecond)
+			advanceLink(l, 10*time.Millisecond)
+			updateLink(l, func() {
+				failure = knownissuetest.Check(l.connection == first, "the client replaces its connection after %s", time.Since(startedAt))
+			})
+		}
+	})
+	return failure
+}
+
+func TestSlowResponseCausesNoFailover(t *testing.T) {
+	require.NoError(t, checkSlowResponse(t, 2500*time.Millisecond))
+	knownissuetest.ExpectFailure(t, checkSlowResponse(t, 4*time.Second), `replaces its connection after 3\.\d+s`)
+}
