@@ -55,3 +55,27 @@ which would lower the documented 20,000 Python terms to 10,500 under `fast`, and
 
 A client has one address, and the balancer decides. Keeping failed attempts open would raise the gateway's count, but its last client would need as many connections as a healthy gateway has.
 A cut-off gateway could refuse connections, which helps only with a balancer that retries another. Not built.
+
+## Thousands of `onEnd` futures at a change to `fast`
+
+Their threads [start in advance](bugs/java-end-stages-started-too-slowly.md), so keeping the grants was considered. A `fast` lease leaves 1.82 s from the loss to the next grant.
+With those threads waiting, the pool alone started 3,500 blocking tasks in 0.56 s on three CPUs of a shared machine. The 10,500 that the default TTL admits took 1.73 and 2.29 s in two runs, so some stages would be late. The grants still end.
+
+## Notices on busy CPUs, and at the thread limit
+
+20,000 Python notices took 2.85 s on shared CPUs. Covering that needs a reserve of 2.1 s of a `fast` lease, which is all that two renewal intervals leave, so any round trip would exceed it. Not built.
+At the thread limit, a blocking stage needs a thread that was started before. One for every future would take the threads that the application needs. Not built.
+
+## One holder with a TTL of 1 s, lost after a move
+
+In one run of eight moves without an injected fault, the holder in the source's region lost its lock 2.2 s after the first move. The four holders in other regions kept theirs. The run kept no server logs, and the cause is unknown.
+Twelve later runs lost none. In the last four, two of them beside six busy loops, at least 388 ms of validity remained.
+
+| Pause in the source's region, after the same move | Least validity |
+|---|---|
+| Of a node that the holder does not use | 600 ms |
+| Of its gateway, for 300 or 700 ms | 232 to 375 ms |
+| Of all three nodes, for 500 ms | 229 ms |
+| Of all three nodes, for 700 ms | That holder alone loses its lock |
+
+So one gateway failover does not explain the loss. A stall of the region's nodes gives the same symptom, but nothing shows that one occurred.
