@@ -79,3 +79,12 @@ Twelve later runs lost none. In the last four, two of them beside six busy loops
 | Of all three nodes, for 700 ms | That holder alone loses its lock |
 
 So one gateway failover does not explain the loss. A stall of the region's nodes gives the same symptom, but nothing shows that one occurred.
+
+
+## A long stop timeout in Go
+
+`Session.Close` could renew during its delay. `Client.Close` ends within 2 s, so it would also need to reject a grant whose validity is too short, as the adapters do. Not attempted yet.
+
+## An independent check of these arguments
+
+A second model-run review accepted only that on `lockAtLeastFor` as a proof. The supervisors' is a trade-off, and a delegated cgroup is untried. The plain thread's holds only if threads are not wrapped, and the ignored signals' only for pure Go. Each of the others names a fix that was not built.

@@ -71,3 +71,20 @@ That is a new request in four clients and the HTTP adapter, for restarts that en
 | `revert-during-a-global-recovery-ends-no-other-lock` | Not shown. Recovering voters may themselves be rolled back, and that group's branch may then be the latest, with tokens that no other record has | Waiting for the end of a verifying round in which every other group is intact, and then treating the group as in a log that is not recovering |
 | `reboots-need-no-attestation` | Each case, if one clone must give no second holder: the rebooted machine gets the same messages as [a clone](bugs/duplicate-hardware-id.md) whose original serves behind a split | Nothing beyond `recover_by_machines` |
 | `rebooted-acceptors-confirm-a-takeover-on-time` | Not shown. Promises [must count from when the old era is barred](bugs/new-era-confirmed-expiries.md) | Dating that instant back to the start of a majority of the recorded machines |
+
+## An independent check of these arguments
+
+A second model-run review found that each proves less than its page's whole trigger.
+
+| Argument | Proves | Leaves |
+|---|---|---|
+| Fast clocks | Everything is erased, and all clocks were fast | Surviving voters, which keep no marker of tokens; a correct minority |
+| Unlisted majority | The stated policies, after reboots | Machines whose memory survives |
+| One hardware ID | `pinned` and `any-peer` | `majority` and `fast` |
+| Dropped locks, first row | Outages beyond the validity | Long TTLs, whose validity is minutes |
+| Its other rows; a replaced store | Clones or old pods may run | Unique IDs |
+| A long stop in a split | Over 25 s, if directories share no memory | 15 to 25 s; `long.` namespaces; markers for a whole machine |
+| Other regions reboot | Beyond 15 s | Shorter reboots |
+| Wrong wall clocks | Only a sketch | Any intact group |
+| A rebuilt group | New machines, or a removed voter | Recorded machines |
+| A stalled group, the voters' stop, a late attestation | Nothing | Everything |
