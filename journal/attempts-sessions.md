@@ -14,6 +14,36 @@ The scenario failed in 20 of 20 seeds without the patch, and in none with it. Th
 
 So it changes a rule that mutual exclusion depends on, and removes only a part of a delay that needs two faults. It has no model.
 
+## A long TTL across a stop of the servers
+
+[The issue](../docs/known-issues/long-holder-survives-a-stop-of-the-servers.md) had a fix that gave two holders twice, and was removed. No release had it.
+
+A marker expires because another history may have served, and not because its member has forgotten anything. So each member kept its **last proof**: how far its log reached when it was last proven.
+A leader whose log covered the last proofs of a majority continued the history. The directory then kept the tables, if that history was still the registered one.
+
+| Commit | Content |
+|---|---|
+| `1840be59` | The rule, and its model `spec/continuation.pml` |
+| `0c10a7ff`, `63a544b6` | Two guards for a group that has followed a second global log, and their tests |
+| `ff8b4af2` | The fix of the first hole below |
+
+Independent model-run tests on processes found both holes. Neither needs an attestation or a clone.
+
+| Hole | Trigger | Cause |
+|---|---|---|
+| An expired marker of an earlier history counted as a last proof. The lock was granted again about 85 s before its holder's deadline, in 3 of 4 attempts | During a long stop, replica B moves to a copy of its data directory. A and B later grant a lock while C is down. During a second stop, A loses its disk, and B returns to its first directory | The rule assumed that incarnations rise. They are drawn again once every marker has expired |
+| A rejoin under an unproven leader counted as a last proof. The lock was granted again 21 s into a TTL of 120 s, in 3 of 3 attempts | After a power failure, A has an empty disk, and B and C have images from before a grant. A rejoins. Within 1 s of the election, the follower also loses its disk and rejoins, and the leader restarts | A member that completes a rejoin is proven until its leader's next message. So it had a last proof in the new timeline, whose first leader never logged a new history |
+
+The model found neither. A fix for the second was proposed: keep no last proof if the log has not reached the vote floor.
+Even with it, the locks were lost after a second restart just after the stop, and after a stop of half of the voters too.
+Another attempt first needs a model that has drawn incarnations, several timelines, and rejoins under an unproven leader.
+
+| Alternative | Why not |
+|---|---|
+| A marker that lasts for the longest TTL | The group's other namespaces, and its acceptors, would resume beside a history that has served |
+| Revive the markers after a read of the directory | Another history that is waiting could register just after that read |
+| The last proofs of every voter | A majority that restarts a second before the third member recovers without it, and 6 of 12 seeds lost the lock |
+
 ## Reads behind a stalled write
 
 [This one](../docs/known-issues/stalled-write-delays-no-read.md) was only analyzed, and nothing was built.

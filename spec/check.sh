@@ -9,7 +9,6 @@ export acceptors_parameters='SECOND_SIZE FAULTS CHANGE'
 export restore_parameters='DIRECTORIES'
 export logs_parameters='RESTARTS'
 export recovery_parameters='FAULTS ELECTIONS ENTRIES MOVES'
-export continuation_parameters='FAULTS ELECTIONS ENTRIES MOVES EXPIRIES'
 export revocation_parameters='TTL'
 export history_parameters='FOUNDERS FAULTS HISTORIES CHANGES'
 export renewals_parameters='RENEWALS'
@@ -325,11 +324,6 @@ acceptors REPLICA_CATCH_UP        1 1 0
 acceptors RESTART_PROMISE         1 1 0
 acceptors ACK_CURRENT_LOG         1 1 0
 acceptors ACCEPTORS_IN_TERMS      1 0 1
-continuation 0                      0 2 2 0 2
-continuation 0                      1 2 2 0 1
-continuation LAST_PROOF_MAJORITY    1 2 2 0 1
-continuation LAST_PROOF_POSITION    2 2 2 0 1
-continuation LAST_PROOF_TIMELINE    2 3 2 0 1
 recovery 0                   2 2 2 1
 recovery 0                   3 2 2 0
 recovery ALL_REPLIES         1 2 2 0
@@ -383,9 +377,6 @@ delegation 0 2 1 5 0 1 0
 delegation 0 1 1 4 1 1 0
 acceptors 0 1 1 1
 acceptors 0 3 1 0
-continuation 0 2 2 2 1 1
-continuation LAST_PROOF_TERM 2 2 2 0 1
-continuation LAST_PROOF_INCARNATION 3 2 2 1 1
 recovery 0 4 2 2 0
 recovery 0 3 2 3 1
 recovery 0 3 3 3 0'

@@ -24,15 +24,6 @@
 #define UNPROVEN_TERM       15
 #define UNPROVEN_VOTE       16
 #define UNPROVEN_FOLLOWER   17
-/* These are the guards of continuation.pml, which sets EXPIRIES. */
-#define LAST_PROOF_MAJORITY    18
-#define LAST_PROOF_POSITION    19
-#define LAST_PROOF_TIMELINE    20
-#define LAST_PROOF_TERM        21
-#define LAST_PROOF_INCARNATION 22
-#ifndef EXPIRIES
-#define EXPIRIES 0
-#endif
 #define GUARD(name) (OMIT != name)
 
 #define BIT(n) (1 << (n))
@@ -65,28 +56,8 @@ byte old_term, old_entries, old_last, old_floor, old_incarnation;
 
 byte committed, entry_count, election_count, fault_count;
 
-/* The last proof of a process that has none now: a position and an incarnation. */
-bool has_last_proof[3];
-byte elected_last[3], proof_last[3], proof_incarnation, earlier_incarnation[3], expiry_count;
-/* The terms of unproven leaders, one bit each. Each starts a timeline. */
-int timeline_terms;
-
-inline forget_last_proof(n) {
-  has_last_proof[n] = false; proof_last[n] = 0; proof_incarnation = (n == 0 -> 0 : proof_incarnation)
-}
-
-/* Precedes each step in which member n may lose its proof. */
-inline record_last_proof(n) {
-  if
-  :: EXPIRIES && has_marker[n] && !is_unproven[n] ->
-    has_last_proof[n] = true; proof_last[n] = MAX(REPORTED_LAST(n), vote_floor[n]);
-    proof_incarnation = (n == 0 -> known_incarnation[0] : proof_incarnation)
-  :: else
-  fi
-}
-
 inline forget_leadership(n) {
-  is_leader[n] = false; elected_last[n] = 0; proposed_entries[n] = 0; proposed_last[n] = 0; acknowledgements[n] = 0
+  is_leader[n] = false; proposed_entries[n] = 0; proposed_last[n] = 0; acknowledgements[n] = 0
 }
 
 inline step_down(n) {
@@ -110,7 +81,6 @@ inline invalidate_round(n) {
 
 inline restart_process() {
   fault_count++;
-  forget_last_proof(self); earlier_incarnation[self] = (EXPIRIES -> known_incarnation[self] : 0);
   is_active[self] = false; rejoin_entry[self] = 0;
   forget_leadership(self); start_round(self);
   invalidate_round(peer); invalidate_round(third)
@@ -130,7 +100,6 @@ inline activate(n) {
 }
 
 inline share_incarnation(from, to) {
-  earlier_incarnation[to] = (EXPIRIES && known_incarnation[from] > known_incarnation[to] -> MAX(earlier_incarnation[to], known_incarnation[to]) : earlier_incarnation[to]);
   known_incarnation[to] = MAX(known_incarnation[to], known_incarnation[from])
 }
 
@@ -183,16 +152,6 @@ inline acknowledge(n) {
 
 /* Members that never change machines are interchangeable, so the first election names them. */
 #define IS_CANONICAL_ELECTION (election_count > 0 || self != 1 && peer != 2 && (MOVES || third == 0))
-#define HAS_LAST_PROOF(n) (has_last_proof[n] && (!has_marker[n] || is_unproven[n]))
-/* The leader's queries tell member n the incarnation of member 0, unless it knows a later one. */
-#define IS_LATEST_PROOF(n) (earlier_incarnation[n] <= proof_incarnation && (known_incarnation[n] == known_incarnation[0] || \
-  known_incarnation[n] < known_incarnation[0] && known_incarnation[n] <= proof_incarnation))
-#define TIMELINE(position) (timeline_terms & (BIT(position / INDEX_LIMIT + 1) - 1))
-/* The leader self counts the last proof of member n. */
-#define COUNTS_PROOF(n) (HAS_LAST_PROOF(n) && (term[n] == term[self] || !GUARD(LAST_PROOF_TERM)) && \
-  (elected_last[self] >= proof_last[n] || !GUARD(LAST_PROOF_POSITION)) && \
-  (TIMELINE(elected_last[self]) == TIMELINE(proof_last[n]) || !GUARD(LAST_PROOF_TIMELINE)))
-#define COUNTS_PROOFS(a, b) (COUNTS_PROOF(a) && COUNTS_PROOF(b) && (a != 0 && b != 0 || IS_LATEST_PROOF(a + b) || !GUARD(LAST_PROOF_INCARNATION)))
 #define MAY_FAIL (is_first && fault_count < FAULTS)
 #define AWAITS(n) (is_leader[self] && proposed_last[self] / INDEX_LIMIT == term[self] && !CONTAINS(acknowledgements[self], BIT(n)))
 #define HAS_COMMITTED(n) ((acknowledgements[n] & (acknowledgements[n] - 1)) != 0)
@@ -210,9 +169,7 @@ end:
       election_count++;
       step_down(peer);
       term[self] = MAX(term[self], term[peer]) + 1; term[peer] = term[self];
-      record_last_proof(self); elected_last[self] = (EXPIRIES -> last[self] : 0);
       is_unproven[self] = is_unproven[self] || GUARD(UNPROVEN_VOTE) && is_unproven[peer];
-      timeline_terms = timeline_terms | (EXPIRIES && is_unproven[self] -> BIT(term[self]) : 0);
       is_leader[self] = true; proposed_entries[self] = entries[self]; proposed_last[self] = last[self]
     }
   :: d_step { is_first && is_leader[self] && !AWAITS(self) && entry_count < ENTRIES -> append_entry(self) }
@@ -220,28 +177,11 @@ end:
   :: d_step {
       AWAITS(peer) && is_active[peer] && term[peer] <= term[self] ->
       step_down(peer);
-      record_last_proof(peer);
       is_unproven[peer] = is_unproven[self] && (is_unproven[peer] || GUARD(UNPROVEN_FOLLOWER));
       acknowledge(peer)
     }
   /* The state machine handles an unproven history, so lost commits no longer matter. */
   :: d_step { is_first && is_unproven[self] && HAS_COMMITTED(self) -> is_unproven[self] = false; committed = proposed_entries[self] }
-
-  /* An unproven leader whose log covers the last proofs of a majority has every committed entry. */
-  :: d_step {
-      EXPIRIES && is_leader[self] && is_unproven[self] &&
-      (COUNTS_PROOFS(self, peer) || COUNTS_PROOFS(peer, third) || !GUARD(LAST_PROOF_MAJORITY) && COUNTS_PROOF(self)) ->
-      assert(CONTAINS(proposed_entries[self], committed))
-    }
-  /* A stop outlasts the marker. */
-  :: d_step {
-      is_first && expiry_count < EXPIRIES && has_marker[self] ->
-      expiry_count++; step_down(self);
-      forget_last_proof(self); record_last_proof(self); earlier_incarnation[self] = known_incarnation[self];
-      has_marker[self] = false; is_unproven[self] = false; vote_floor[self] = 0; known_incarnation[self] = 0;
-      is_active[self] = false; rejoin_entry[self] = 0;
-      start_round(self); invalidate_round(peer); invalidate_round(third)
-    }
 
   /* Faults. A reboot with an intact disk allows no more than one with a restored disk. */
   :: d_step {
@@ -276,7 +216,7 @@ end:
   /* Member 0 learns that it is superseded. */
   :: d_step {
       self == 0 && has_marker[0] && known_incarnation[peer] > known_incarnation[0] ->
-      has_marker[0] = false; is_active[0] = false; known_incarnation[0] = 0; step_down(0); forget_last_proof(0)
+      has_marker[0] = false; is_active[0] = false; known_incarnation[0] = 0; step_down(0)
     }
 
   /* The replies of every other member. */
@@ -307,7 +247,7 @@ end:
       is_first && is_active[self] && !IS_SUPERSEDED && vote_floor[self] > MAX(last[self], MAX(REPORTED_LAST(peer), REPORTED_LAST(third))) ->
       if
       :: !IS_CURRENT(self) && !(IS_CURRENT(peer) && IS_CURRENT(third)) ->
-        record_last_proof(self); is_unproven[self] = true; term[self] = MAX(term[self], MAX(term[peer], term[third])) + 1
+        is_unproven[self] = true; term[self] = MAX(term[self], MAX(term[peer], term[third])) + 1
       :: else
       fi;
       vote_floor[self] = MAX(REPORTED_LAST(peer), REPORTED_LAST(third))

@@ -107,11 +107,6 @@ func GetResidualRemainder(residual *meridianv1.ResidualValidity) time.Duration {
 	return clock.FromMilliseconds(residual.GetDurationMs() - residual.GetElapsedMs())
 }
 
-// HasLongHolders reports whether a holder in namespace may outlast the wait of a new history.
-func HasLongHolders(namespace *meridianv1.Namespace) bool {
-	return namespace.Policy != meridianv1.Policy_POLICY_FAST && (namespace.LeaseOverrunMs != 0 || namespace.ResidualValidity != nil)
-}
-
 // AwaitsSource reports whether the source of the last move of namespace may still renew its sessions.
 func AwaitsSource(namespace *meridianv1.Namespace) bool {
 	return namespace.GetResidualValidity().GetSourceGroup() != ""

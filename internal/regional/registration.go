@@ -32,7 +32,7 @@ func (r *Replica) registerLog(now clock.Instant) {
 		return
 	}
 	r.leadership.registrationSentAt = now
-	if !r.replaceUnprovenHistory(now) {
+	if !r.replaceUnprovenHistory() {
 		return
 	}
 	r.warnOfMissingRecordedMajority(now)
@@ -47,7 +47,6 @@ func (r *Replica) registerLog(now clock.Instant) {
 		Group: r.group, LogId: r.state.LogID(), ReplacedLogId: group.LogId,
 		HistoryId: r.state.HistoryID(), ReplacedHistoryId: group.HistoryId, HistoryAgeMs: r.getHistoryAge(now),
 		ExpiredTransfersIndex: r.getExpiredTransfersIndex(now), FormatVersion: r.state.Version(),
-		ContinuesHistory: r.state.ContinuesHistory(group.HistoryId),
 	}
 	r.addMachineQuorum(registration, now)
 	r.sendToVoters(&peerpb.Envelope{Body: &peerpb.Envelope_LogRegistration{LogRegistration: registration}})

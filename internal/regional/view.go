@@ -49,9 +49,6 @@ func (r *Replica) applyDirectory() {
 		return
 	case !r.mayLeaveLog(newest.LogId): // Guard MEMBERS_CONFIRM_LOG.
 		return
-	case view.queued.Index != 0 && newest.LogId != view.queued.LogID && r.isNamedBy(newest) && r.leadership.version >= lockstate.ContinuedHistoryVersion:
-		r.returnToLog(newest) // An unproven leader could otherwise continue that history without its tables. Guard RETURN_BEFORE_CONTINUATION.
-		return
 	}
 	view.queued, view.change = directory.GetPosition(newest), logChange{}
 	switch {

@@ -21,7 +21,6 @@ import (
 type viewTestNode struct {
 	upgradingNode
 	replica *Replica
-	fs      *vfs.Memory
 	// confirmed is the result of the voter's linearizable reads.
 	confirmed         *meridianv1.Directory
 	confirmingVoter   string
@@ -64,17 +63,14 @@ func (n *viewTestNode) pushDirectory(pushed *meridianv1.Directory) {
 
 func openViewTestNode(t *testing.T) *viewTestNode {
 	group := newUpgradingGroup(t, config.Node{Name: "a", Group: "east", Voter: true, DataDirectory: "/data"})
-	n := &viewTestNode{upgradingNode: group.addNode("a"), fs: vfs.NewMemory()}
-	require.NoError(t, Initialize(n.fs, &n.config, n.Node()))
-	n.openReplica()
+	n := &viewTestNode{upgradingNode: group.addNode("a")}
+	fs := vfs.NewMemory()
+	require.NoError(t, Initialize(fs, &n.config, n.Node()))
+	replica, err := Open(n, n.Node().Group, fs, replication.Tuning{})
+	require.NoError(t, err)
+	n.replica, n.replicas = replica, map[string]*Replica{"a": replica}
 	n.requireSettledVersion(lockstate.LatestVersion)
 	return n
-}
-
-func (n *viewTestNode) openReplica() {
-	replica, err := Open(n, n.Node().Group, n.fs, replication.Tuning{})
-	require.NoError(n.t, err)
-	n.replica, n.replicas = replica, map[string]*Replica{"a": replica}
 }
 
 // startViewTestNode returns a replica that serves a pinned namespace, and its directory.

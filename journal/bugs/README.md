@@ -185,7 +185,6 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A large drift bound terminated commands without any fault](large-drift-ended-commands.md)
 - [A large frame on a slow link looked like a frozen gateway](large-frames-looked-like-a-frozen-gateway.md)
 - [Idle connections excluded every client when exactly one descriptor was free](last-free-descriptor.md)
-- [The last proof of an earlier timeline gave two holders](last-proof-of-an-earlier-timeline.md)
 - [A pipelined flood gets its rejections late](late-rejections-of-pipelined-floods.md)
 - [A replacement that had yielded did not lead again](late-stop-of-a-restored-replica.md)
 - [Watches named former leaders as current](late-watches-not-stale.md)
@@ -452,7 +451,6 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [`TestStatusPage` failed now and then](status-page-test-races.md)
 - [Status queries ended another identity's locks](status-queries-stall-a-group.md)
 - [One burst kept a steady connection bulk](steady-connection-stayed-bulk.md)
-- [A stop of the servers ended locks with a long TTL](stop-ended-long-holders.md)
 - [A Go session's stop timeout could outlast its lock](stop-timeout-outlasted-the-lock.md)
 - [Two stop timeouts used the margin for clock drift](stop-timeouts-used-the-drift-margin.md)
 - [A stopped HTTP holder blocked its successor](stopped-http-holder-blocked-its-successor.md)

@@ -20,8 +20,6 @@ func init() {
 		{"ABANDON_UNREGISTERED", returns, " && len(directory.ListAwaitedGroups(recovery)) > 0", ""},
 		{"REVERT_NOT_INTACT", returns, "!r.isRegistered() && directory.Lacks", "directory.Lacks"},
 		{"REVERT_AFTER_ROUND", "regional/view.go", " && newest.Recovery.GetFollowsGroupRevert()", ""},
-		{"CONTINUE_SAME_LOG", "regional/lockstate/ownership.go", "s.continuedHistoryIDs = nil //", "//"},
-		{"RETURN_BEFORE_CONTINUATION", "regional/view.go", "case view.queued.Index != 0 && newest.LogId != view.queued.LogID &&", "case false &&"},
 		{"PRUNED_NAME", "global/delegation/namespaces.go", "if !t.mayHavePrunedName(name) {", "if true {"},
 	}...)
 }

@@ -6,7 +6,7 @@ func init() {
 		{"history-registration", "regional/registration.go", "r.state.Group().GetHistoryId() == r.state.HistoryID()", "true"},
 		{"history-proof", "regional/registration.go", "(r.leadership == nil || r.member.IsHistoryProven())", "true"},
 		{"history-age", "global/delegation/registration.go", " && registration.HistoryAgeMs > s.Directory.LongestDurationMs", ""},
-		{"history-empty-tables", "global/delegation/registration.go", "return t.replaceTables(group.Name, keepsTables)", "return nil"},
+		{"history-empty-tables", "global/delegation/registration.go", "return t.replaceTables(group.Name)", "return nil"},
 	}...)
 	// Without these, a namespace stops during a fault, or a flood delays other identities.
 	livenessMutations = append(livenessMutations, []mutation{

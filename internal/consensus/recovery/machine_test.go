@@ -35,7 +35,6 @@ func newTestMember(nodes ...string) *testMember {
 	m := &testMember{
 		Machine: New(Options{
 			Node: "a", Random: rand.New(rand.NewPCG(1, 1)), ElectionTimeout: testTimeout, ListConfiguredNodes: func() []string { return nodes },
-			GetLastPosition: func() raftlog.Position { return testPosition },
 		}),
 		local: Local{MemberID: 1, Term: testTerm, Commit: testPosition.Index, Last: testPosition, Applied: testPosition, Membership: membership},
 		now:   clock.Instant(time.Hour),

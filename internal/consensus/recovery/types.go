@@ -135,8 +135,7 @@ type Reply struct {
 	IsStoreUnverified bool
 	MachineIDs        []uint64
 	// StoreID is that of the sender in the membership of its own store.
-	StoreID   uint64
-	LastProof LastProof
+	StoreID uint64
 }
 
 // CommittedEntry is an entry that was committed in CommitTerm or an earlier term.

@@ -73,13 +73,13 @@ func Open(options Options) (*Member, error) {
 	m.writer.durable = m.node.LastPosition()
 	m.openTokenMarker(storeOptions.Identity)
 	marker := m.openMarker(storeOptions.Identity)
-	reachedMarker := marker
+	hasReachedMarker := marker.Incarnation != 0
 	marker = m.eraseExpiredMarker(marker, startedAt)
-	if err := m.loadHardwareIDs(reachedMarker.Incarnation != 0, marker.Incarnation != 0); err != nil {
+	if err := m.loadHardwareIDs(hasReachedMarker, marker.Incarnation != 0); err != nil {
 		return nil, errors.Join(err, m.Close())
 	}
 	m.loadMachineIDs()
-	m.startRecovery(marker, reachedMarker)
+	m.startRecovery(marker)
 	m.resumeCatchUp()
 	m.node.Restart()
 	return m, nil
@@ -100,15 +100,13 @@ func (o Options) buildStoreOptions() storage.Options {
 	}
 }
 
-// startRecovery takes the marker that the disk has reached in reachedMarker, and also in marker unless it has expired.
-func (m *Member) startRecovery(marker, reachedMarker recovery.Marker) {
+func (m *Member) startRecovery(marker recovery.Marker) {
 	if marker.Incarnation == 0 {
 		m.suspectClone() // Guard VOTER_CLONE
 	}
 	m.recovery = recovery.New(recovery.Options{
 		Node: m.environment.Node().Name, Random: m.environment.Random(), Marker: marker, ListConfiguredNodes: m.listConfiguredNodes,
 		ElectionTimeout: m.options.ElectionTimeout, QueryInterval: m.node.HeartbeatInterval(),
-		ExpiredMarker: reachedMarker, GetLastPosition: m.node.LastPosition,
 	})
 }
 
@@ -134,7 +132,7 @@ func (m *Member) replaceStore() error {
 	m.writer, m.snapshots, m.sender, m.receiver = writerState{}, snapshotState{}, snapshotSender{}, snapshotReceiver{}
 	clear(m.peers)
 	m.hardware.storedIDs = nil // The next tick saves them again.
-	m.startRecovery(recovery.Marker{}, recovery.Marker{})
+	m.startRecovery(recovery.Marker{})
 
 	if err := m.store.Close(); err != nil {
 		return err

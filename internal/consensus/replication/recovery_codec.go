@@ -48,7 +48,6 @@ func encodeReply(reply recovery.Reply) *peerpb.ReplicationMessage {
 		JoinId:            reply.JoinID,
 		MachineIds:        reply.MachineIDs,
 		StoreId:           reply.StoreID,
-		LastProof:         encodeLastProof(reply.LastProof),
 		Committed: &peerpb.CommittedEntry{
 			Term: uint64(committed.Position.Term), Index: uint64(committed.Position.Index), CommitTerm: uint64(committed.CommitTerm),
 		},
@@ -69,32 +68,11 @@ func decodeReply(reply *peerpb.RecoveryReply) recovery.Reply {
 		JoinID:            reply.JoinId,
 		MachineIDs:        reply.MachineIds,
 		StoreID:           reply.StoreId,
-		LastProof:         decodeLastProof(reply.LastProof),
 		Proof:             recovery.Proof(reply.Proof),
 		Incarnations:      decodeIncarnations(reply.Incarnations),
 		Committed: recovery.CommittedEntry{
 			Position: raftlog.NewPosition(committed.GetTerm(), committed.GetIndex()), CommitTerm: raftlog.Term(committed.GetCommitTerm()),
 		},
-	}
-}
-
-func encodeLastProof(proof recovery.LastProof) *peerpb.LastProof {
-	if proof.Incarnation == 0 {
-		return nil
-	}
-	return &peerpb.LastProof{
-		Incarnation: uint64(proof.Incarnation), LastTerm: uint64(proof.Last.Term), LastIndex: uint64(proof.Last.Index),
-		EarlierIncarnations: encodeIncarnations(proof.EarlierIncarnations),
-	}
-}
-
-func decodeLastProof(proof *peerpb.LastProof) recovery.LastProof {
-	if proof == nil {
-		return recovery.LastProof{}
-	}
-	return recovery.LastProof{
-		Incarnation: recovery.Incarnation(proof.Incarnation), Last: raftlog.NewPosition(proof.LastTerm, proof.LastIndex),
-		EarlierIncarnations: decodeIncarnations(proof.EarlierIncarnations),
 	}
 }
 

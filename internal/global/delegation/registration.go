@@ -14,9 +14,6 @@ import (
 // reports of members that the replaced history has sent.
 const memberRecordVersion = 3
 
-// continuedHistoryVersion is the first format version with LogRegistration.continues_history.
-const continuedHistoryVersion = 6
-
 // CheckLogRegistration rejects a registration that is stale or cannot take
 // effect yet. A new log knows nothing of its predecessor's grants and tokens, and
 // the predecessor may still run, so the group's namespaces must first be taken
@@ -87,13 +84,6 @@ func (s *State) isNewHistory(registration *peerpb.LogRegistration) bool {
 	return s.hasHistoryIDs() && registration.LogId == registration.ReplacedLogId && registration.HistoryId != registration.ReplacedHistoryId
 }
 
-// continuesHistory reports whether the new history has every entry of the registered one, which has then
-// ended. No other history has served, unless this log is recovering: it may have lost the registration of that one.
-func (s *State) continuesHistory(registration *peerpb.LogRegistration) bool {
-	return registration.ContinuesHistory && s.Version >= continuedHistoryVersion && s.isNewHistory(registration) &&
-		s.Directory.Recovery == nil // Guard CONTINUE_OUTSIDE_RECOVERY
-}
-
 func (t *transition) registerLog(registration *peerpb.LogRegistration) *Rejection {
 	if rejection := t.CheckLogRegistration(registration); rejection != nil {
 		return rejection
@@ -101,10 +91,7 @@ func (t *transition) registerLog(registration *peerpb.LogRegistration) *Rejectio
 	group := directory.FindGroup(t.Directory, registration.Group)
 	group.LogId, group.Founders = registration.LogId, nil
 	t.endSecondaries(group.Name) // Guard HISTORY_ENDS_SECONDARY.
-	keepsTables := t.continuesHistory(registration)
-	if !keepsTables {
-		t.dropSuspendedTables(group.Name)
-	}
+	t.dropSuspendedTables(group.Name)
 	if t.hasHistoryIDs() {
 		group.HistoryId = registration.HistoryId
 	}
@@ -119,7 +106,7 @@ func (t *transition) registerLog(registration *peerpb.LogRegistration) *Rejectio
 		t.startAcceptors(group) // Guard SUCCESSION_TERMS.
 	}
 	if t.isNewHistory(registration) {
-		return t.replaceTables(group.Name, keepsTables)
+		return t.replaceTables(group.Name)
 	}
 	return nil
 }
@@ -127,10 +114,8 @@ func (t *transition) registerLog(registration *peerpb.LogRegistration) *Rejectio
 // replaceTables gives each namespace of group an empty table and a new epoch, or no owner during its residual validity. It
 // aborts the group's moves, whose freezes and imports may be lost. A deletion starts
 // again with a new ID, because an ownership release of the old table says nothing about the new one.
-// With keepsTables, the group may resume a namespace during its residual validity, unless that was moving.
-func (t *transition) replaceTables(group string, keepsTables bool) *Rejection {
+func (t *transition) replaceTables(group string) *Rejection {
 	for _, namespace := range t.Directory.Namespaces {
-		mayResume := keepsTables && namespace.Move == nil && directory.HasLongHolders(namespace)
 		if namespace.Move.GetDestinationGroup() == group || namespace.Group == group && !isDeleting(namespace) {
 			t.recordAbort(namespace, meridianv1.AbortCause_ABORT_CAUSE_HISTORY_REPLACED)
 		}
@@ -139,9 +124,7 @@ func (t *transition) replaceTables(group string, keepsTables bool) *Rejection {
 		}
 		if t.recordLeaseEnd(namespace); namespace.ResidualValidity != nil {
 			cancelConditionalDeletion(namespace)
-			if clearOwner(namespace); mayResume {
-				namespace.SuspendedGroup = group
-			}
+			clearOwner(namespace)
 			continue
 		}
 		if isDeleting(namespace) {

@@ -53,7 +53,7 @@ func (b *builder) checkResidualValidity(namespace Namespace) {
 	if namespace.State == StateNoOwner {
 		action := "wait, because nothing can show that those holders have stopped"
 		if residual.SuspendedGroup != "" {
-			action = fmt.Sprintf("restore group %s, which then serves the namespace unless a reboot has discarded its locks, or wait", residual.SuspendedGroup)
+			action = fmt.Sprintf("restore group %s, which then serves the namespace unless a reboot or a long stop has discarded its locks, or wait", residual.SuspendedGroup)
 		}
 		b.addWarning(SeverityCritical, "residual_validity", namespace.Name, namespace.DescribeState(), action)
 	}

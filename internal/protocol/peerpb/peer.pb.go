@@ -2841,10 +2841,8 @@ type LogRegistration struct {
 	MayHaveClone bool `protobuf:"varint,63,opt,name=may_have_clone,json=mayHaveClone,proto3" json:"may_have_clone,omitempty"`
 	// The format version of the group's log, or 0 from release 0.6.0. The global log does not store it.
 	FormatVersion uint32 `protobuf:"varint,8,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	// The log has every entry that replaced_history_id has committed. From global format 6.
-	ContinuesHistory bool `protobuf:"varint,9,opt,name=continues_history,json=continuesHistory,proto3" json:"continues_history,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogRegistration) Reset() {
@@ -2959,13 +2957,6 @@ func (x *LogRegistration) GetFormatVersion() uint32 {
 		return x.FormatVersion
 	}
 	return 0
-}
-
-func (x *LogRegistration) GetContinuesHistory() bool {
-	if x != nil {
-		return x.ContinuesHistory
-	}
-	return false
 }
 
 // ImportChunk carries part of a moving namespace to the destination group,
@@ -3564,7 +3555,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\amove_id\x18\x05 \x01(\x04R\x06moveId\x129\n" +
 	"\vstall_cause\x18\x96\x01 \x01(\x0e2\x17.meridian.v1.AbortCauseR\n" +
 	"stallCause\x12\"\n" +
-	"\fsecondary_id\x18\xd2\x01 \x01(\x06R\vsecondaryId\"\x87\x04\n" +
+	"\fsecondary_id\x18\xd2\x01 \x01(\x06R\vsecondaryId\"\xda\x03\n" +
 	"\x0fLogRegistration\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x06R\x05logId\x12&\n" +
@@ -3578,8 +3569,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x12has_machine_quorum\x18= \x01(\bR\x10hasMachineQuorum\x12%\n" +
 	"\x0eunfenced_nodes\x18> \x03(\tR\runfencedNodes\x12$\n" +
 	"\x0emay_have_clone\x18? \x01(\bR\fmayHaveClone\x12%\n" +
-	"\x0eformat_version\x18\b \x01(\rR\rformatVersion\x12+\n" +
-	"\x11continues_history\x18\t \x01(\bR\x10continuesHistory\"\xeb\x01\n" +
+	"\x0eformat_version\x18\b \x01(\rR\rformatVersion\"\xeb\x01\n" +
 	"\vImportChunk\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x17\n" +
 	"\amove_id\x18\x02 \x01(\x04R\x06moveId\x12\x1b\n" +

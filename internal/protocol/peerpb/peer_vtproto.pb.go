@@ -1027,7 +1027,6 @@ func (m *LogRegistration) CloneVT() *LogRegistration {
 	r.HasMachineQuorum = m.HasMachineQuorum
 	r.MayHaveClone = m.MayHaveClone
 	r.FormatVersion = m.FormatVersion
-	r.ContinuesHistory = m.ContinuesHistory
 	if rhs := m.UnfencedNodes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -3223,9 +3222,6 @@ func (this *LogRegistration) EqualVT(that *LogRegistration) bool {
 		return false
 	}
 	if this.FormatVersion != that.FormatVersion {
-		return false
-	}
-	if this.ContinuesHistory != that.ContinuesHistory {
 		return false
 	}
 	if this.MembersIndex != that.MembersIndex {
@@ -6434,16 +6430,6 @@ func (m *LogRegistration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
-	if m.ContinuesHistory {
-		i--
-		if m.ContinuesHistory {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x48
-	}
 	if m.FormatVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormatVersion))
 		i--
@@ -8184,9 +8170,6 @@ func (m *LogRegistration) SizeVT() (n int) {
 	}
 	if m.FormatVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FormatVersion))
-	}
-	if m.ContinuesHistory {
-		n += 2
 	}
 	if m.MembersIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MembersIndex))
@@ -14267,26 +14250,6 @@ func (m *LogRegistration) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ContinuesHistory", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ContinuesHistory = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MembersIndex", wireType)
@@ -21227,26 +21190,6 @@ func (m *LogRegistration) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ContinuesHistory", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ContinuesHistory = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MembersIndex", wireType)

@@ -959,9 +959,7 @@ type RecoveryReply struct {
 	JoinId     uint64   `protobuf:"varint,122,opt,name=join_id,json=joinId,proto3" json:"join_id,omitempty"`
 	MachineIds []uint64 `protobuf:"fixed64,60,rep,packed,name=machine_ids,json=machineIds,proto3" json:"machine_ids,omitempty"`
 	// The sender's Member.store_id in its own store.
-	StoreId uint64 `protobuf:"varint,61,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	// Unset while the sender has a proof, and if it knows nothing of its last one.
-	LastProof     *LastProof `protobuf:"bytes,12,opt,name=last_proof,json=lastProof,proto3" json:"last_proof,omitempty"`
+	StoreId       uint64 `protobuf:"varint,61,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1101,84 +1099,6 @@ func (x *RecoveryReply) GetStoreId() uint64 {
 	return 0
 }
 
-func (x *RecoveryReply) GetLastProof() *LastProof {
-	if x != nil {
-		return x.LastProof
-	}
-	return nil
-}
-
-// LastProof is what a member without a proof knows of the time when it had one.
-type LastProof struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// At or beyond each entry that the member may have acknowledged to a proven leader.
-	LastTerm  uint64 `protobuf:"varint,2,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	// For each node, the highest number that the member knew at its start or has seen superseded since.
-	EarlierIncarnations []*Incarnation `protobuf:"bytes,4,rep,name=earlier_incarnations,json=earlierIncarnations,proto3" json:"earlier_incarnations,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
-}
-
-func (x *LastProof) Reset() {
-	*x = LastProof{}
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LastProof) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LastProof) ProtoMessage() {}
-
-func (x *LastProof) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LastProof.ProtoReflect.Descriptor instead.
-func (*LastProof) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *LastProof) GetIncarnation() uint64 {
-	if x != nil {
-		return x.Incarnation
-	}
-	return 0
-}
-
-func (x *LastProof) GetLastTerm() uint64 {
-	if x != nil {
-		return x.LastTerm
-	}
-	return 0
-}
-
-func (x *LastProof) GetLastIndex() uint64 {
-	if x != nil {
-		return x.LastIndex
-	}
-	return 0
-}
-
-func (x *LastProof) GetEarlierIncarnations() []*Incarnation {
-	if x != nil {
-		return x.EarlierIncarnations
-	}
-	return nil
-}
-
 // Marker is kept in memory that outlives the process, and is in no disk image.
 type Marker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1214,7 +1134,7 @@ type Marker struct {
 
 func (x *Marker) Reset() {
 	*x = Marker{}
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1146,7 @@ func (x *Marker) String() string {
 func (*Marker) ProtoMessage() {}
 
 func (x *Marker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1159,7 @@ func (x *Marker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marker.ProtoReflect.Descriptor instead.
 func (*Marker) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Marker) GetTerm() uint64 {
@@ -1373,7 +1293,7 @@ type CommittedEntry struct {
 
 func (x *CommittedEntry) Reset() {
 	*x = CommittedEntry{}
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1305,7 @@ func (x *CommittedEntry) String() string {
 func (*CommittedEntry) ProtoMessage() {}
 
 func (x *CommittedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1318,7 @@ func (x *CommittedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommittedEntry.ProtoReflect.Descriptor instead.
 func (*CommittedEntry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CommittedEntry) GetTerm() uint64 {
@@ -1441,7 +1361,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1453,7 +1373,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1466,7 +1386,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *JoinRequest) GetMemberId() uint64 {
@@ -1527,7 +1447,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1459,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1472,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -1622,7 +1542,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1554,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1567,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Member) GetId() uint64 {
@@ -1711,7 +1631,7 @@ type BarrierQuery struct {
 
 func (x *BarrierQuery) Reset() {
 	*x = BarrierQuery{}
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1643,7 @@ func (x *BarrierQuery) String() string {
 func (*BarrierQuery) ProtoMessage() {}
 
 func (x *BarrierQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1656,7 @@ func (x *BarrierQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierQuery.ProtoReflect.Descriptor instead.
 func (*BarrierQuery) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BarrierQuery) GetBootId() uint64 {
@@ -1770,7 +1690,7 @@ type BarrierReply struct {
 
 func (x *BarrierReply) Reset() {
 	*x = BarrierReply{}
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1702,7 @@ func (x *BarrierReply) String() string {
 func (*BarrierReply) ProtoMessage() {}
 
 func (x *BarrierReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1715,7 @@ func (x *BarrierReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierReply.ProtoReflect.Descriptor instead.
 func (*BarrierReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BarrierReply) GetQuery() *BarrierQuery {
@@ -1922,7 +1842,7 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\rRecoveryQuery\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12>\n" +
 	"\fincarnations\x18\x02 \x03(\v2\x1a.meridian.peer.IncarnationR\fincarnations\x12\x18\n" +
-	"\alineage\x18\x03 \x01(\x06R\alineageJ\x04\b\x04\x10\x05\"\xf8\x04\n" +
+	"\alineage\x18\x03 \x01(\x06R\alineageJ\x04\b\x04\x10\x05\"\xbf\x04\n" +
 	"\rRecoveryReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1943,15 +1863,7 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\ajoin_id\x18z \x01(\x04R\x06joinId\x12\x1f\n" +
 	"\vmachine_ids\x18< \x03(\x06R\n" +
 	"machineIds\x12\x19\n" +
-	"\bstore_id\x18= \x01(\x04R\astoreId\x127\n" +
-	"\n" +
-	"last_proof\x18\f \x01(\v2\x18.meridian.peer.LastProofR\tlastProofJ\x04\b\v\x10\f\"\xb8\x01\n" +
-	"\tLastProof\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1b\n" +
-	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
-	"\n" +
-	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12M\n" +
-	"\x14earlier_incarnations\x18\x04 \x03(\v2\x1a.meridian.peer.IncarnationR\x13earlierIncarnations\"\xe1\x04\n" +
+	"\bstore_id\x18= \x01(\x04R\astoreIdJ\x04\b\v\x10\f\"\xe1\x04\n" +
 	"\x06Marker\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1b\n" +
@@ -2043,7 +1955,7 @@ func file_internal_protocol_peerpb_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_peerpb_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_peerpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_protocol_peerpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_protocol_peerpb_replication_proto_goTypes = []any{
 	(Proof)(0),                 // 0: meridian.peer.Proof
 	(*ReplicationMessage)(nil), // 1: meridian.peer.ReplicationMessage
@@ -2056,45 +1968,42 @@ var file_internal_protocol_peerpb_replication_proto_goTypes = []any{
 	(*SnapshotChunk)(nil),      // 8: meridian.peer.SnapshotChunk
 	(*RecoveryQuery)(nil),      // 9: meridian.peer.RecoveryQuery
 	(*RecoveryReply)(nil),      // 10: meridian.peer.RecoveryReply
-	(*LastProof)(nil),          // 11: meridian.peer.LastProof
-	(*Marker)(nil),             // 12: meridian.peer.Marker
-	(*CommittedEntry)(nil),     // 13: meridian.peer.CommittedEntry
-	(*JoinRequest)(nil),        // 14: meridian.peer.JoinRequest
-	(*Membership)(nil),         // 15: meridian.peer.Membership
-	(*Member)(nil),             // 16: meridian.peer.Member
-	(*BarrierQuery)(nil),       // 17: meridian.peer.BarrierQuery
-	(*BarrierReply)(nil),       // 18: meridian.peer.BarrierReply
+	(*Marker)(nil),             // 11: meridian.peer.Marker
+	(*CommittedEntry)(nil),     // 12: meridian.peer.CommittedEntry
+	(*JoinRequest)(nil),        // 13: meridian.peer.JoinRequest
+	(*Membership)(nil),         // 14: meridian.peer.Membership
+	(*Member)(nil),             // 15: meridian.peer.Member
+	(*BarrierQuery)(nil),       // 16: meridian.peer.BarrierQuery
+	(*BarrierReply)(nil),       // 17: meridian.peer.BarrierReply
 }
 var file_internal_protocol_peerpb_replication_proto_depIdxs = []int32{
 	2,  // 0: meridian.peer.ReplicationMessage.raft:type_name -> meridian.peer.RaftMessage
 	9,  // 1: meridian.peer.ReplicationMessage.recovery_query:type_name -> meridian.peer.RecoveryQuery
 	10, // 2: meridian.peer.ReplicationMessage.recovery_reply:type_name -> meridian.peer.RecoveryReply
-	14, // 3: meridian.peer.ReplicationMessage.join_request:type_name -> meridian.peer.JoinRequest
+	13, // 3: meridian.peer.ReplicationMessage.join_request:type_name -> meridian.peer.JoinRequest
 	8,  // 4: meridian.peer.ReplicationMessage.snapshot_chunk_request:type_name -> meridian.peer.SnapshotChunk
 	8,  // 5: meridian.peer.ReplicationMessage.snapshot_chunk:type_name -> meridian.peer.SnapshotChunk
-	17, // 6: meridian.peer.ReplicationMessage.barrier_query:type_name -> meridian.peer.BarrierQuery
-	18, // 7: meridian.peer.ReplicationMessage.barrier_reply:type_name -> meridian.peer.BarrierReply
+	16, // 6: meridian.peer.ReplicationMessage.barrier_query:type_name -> meridian.peer.BarrierQuery
+	17, // 7: meridian.peer.ReplicationMessage.barrier_reply:type_name -> meridian.peer.BarrierReply
 	6,  // 8: meridian.peer.RaftMessage.entries:type_name -> meridian.peer.RaftEntry
 	7,  // 9: meridian.peer.RaftMessage.snapshot:type_name -> meridian.peer.RaftSnapshot
 	5,  // 10: meridian.peer.RaftMessage.incarnations:type_name -> meridian.peer.Incarnation
 	3,  // 11: meridian.peer.RaftMessage.sync_notice_request:type_name -> meridian.peer.SyncNoticeRequest
 	8,  // 12: meridian.peer.RaftSnapshot.first_chunk:type_name -> meridian.peer.SnapshotChunk
 	5,  // 13: meridian.peer.RecoveryQuery.incarnations:type_name -> meridian.peer.Incarnation
-	15, // 14: meridian.peer.RecoveryReply.membership:type_name -> meridian.peer.Membership
-	13, // 15: meridian.peer.RecoveryReply.committed:type_name -> meridian.peer.CommittedEntry
+	14, // 14: meridian.peer.RecoveryReply.membership:type_name -> meridian.peer.Membership
+	12, // 15: meridian.peer.RecoveryReply.committed:type_name -> meridian.peer.CommittedEntry
 	5,  // 16: meridian.peer.RecoveryReply.incarnations:type_name -> meridian.peer.Incarnation
 	0,  // 17: meridian.peer.RecoveryReply.proof:type_name -> meridian.peer.Proof
-	11, // 18: meridian.peer.RecoveryReply.last_proof:type_name -> meridian.peer.LastProof
-	5,  // 19: meridian.peer.LastProof.earlier_incarnations:type_name -> meridian.peer.Incarnation
-	5,  // 20: meridian.peer.Marker.incarnations:type_name -> meridian.peer.Incarnation
-	13, // 21: meridian.peer.Marker.caught_up:type_name -> meridian.peer.CommittedEntry
-	16, // 22: meridian.peer.Membership.members:type_name -> meridian.peer.Member
-	17, // 23: meridian.peer.BarrierReply.query:type_name -> meridian.peer.BarrierQuery
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	5,  // 18: meridian.peer.Marker.incarnations:type_name -> meridian.peer.Incarnation
+	12, // 19: meridian.peer.Marker.caught_up:type_name -> meridian.peer.CommittedEntry
+	15, // 20: meridian.peer.Membership.members:type_name -> meridian.peer.Member
+	16, // 21: meridian.peer.BarrierReply.query:type_name -> meridian.peer.BarrierQuery
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_replication_proto_init() }
@@ -2118,7 +2027,7 @@ func file_internal_protocol_peerpb_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_replication_proto_rawDesc), len(file_internal_protocol_peerpb_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

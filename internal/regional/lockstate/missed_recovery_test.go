@@ -23,12 +23,3 @@ func TestNewNamespaceAfterAMissedRecoveryOutlastsLostHolds(t *testing.T) {
 	f.apply(&statepb.Command{Kind: &statepb.Command_ApplyView{ApplyView: BuildView(view, "local")}})
 	require.Equal(t, statusLocked, f.write(buildAcquireWithHold(1)).Status)
 }
-
-func TestHistoryIsNotContinuedAfterAChangeOfTheGlobalLog(t *testing.T) {
-	f := newFixture(t)
-	f.apply(&statepb.Command{Kind: &statepb.Command_ContinueHistory{ContinueHistory: 7}})
-	require.True(t, f.state.ContinuesHistory(0))
-	view := &meridianv1.Directory{LogId: 2, Index: 1, DurationMs: 15_000, Groups: []*meridianv1.Group{{Name: "local"}}}
-	f.apply(&statepb.Command{Kind: &statepb.Command_ApplyView{ApplyView: BuildView(view, "local")}})
-	require.False(t, f.state.ContinuesHistory(0))
-}

@@ -118,7 +118,6 @@ func (s *State) leaveView(previous *meridianv1.Directory) {
 	outlasted := &meridianv1.Directory{Recovery: previous.Recovery}
 	if previous.LogId != s.view.LogId {
 		outlasted = previous
-		s.continuedHistoryIDs = nil // Guard CONTINUE_SAME_LOG.
 		s.dropAllTables()
 	}
 	if s.view.Recovery != nil && !s.view.Recovery.Verifying {
@@ -168,22 +167,11 @@ func (s *State) selectTable(namespace *meridianv1.Namespace, current *Table, now
 }
 
 // startHistory also restarts globalLogTime, because the lost entries may have included a recovery of the global log.
-func (s *State) startHistory(id uint64, continuedIDs []uint64) {
-	if id == s.historyID {
-		return
-	}
-	if s.version >= missedRecoveryVersion {
+func (s *State) startHistory(id uint64) {
+	if s.version >= missedRecoveryVersion && id != s.historyID {
 		s.globalLogTime = s.clock.time
 	}
-	s.historyID, s.continuedHistoryIDs = id, continuedIDs
-}
-
-// listContinuedHistories returns the present history, and its own continued ones unless the view registers it.
-func (s *State) listContinuedHistories() []uint64 {
-	if s.Group().GetHistoryId() == s.historyID {
-		return []uint64{s.historyID}
-	}
-	return append(slices.Clone(s.continuedHistoryIDs), s.historyID)
+	s.historyID = id
 }
 
 // initialEpochVersion is the first version that reads Namespace.initial_epoch.

@@ -75,7 +75,6 @@ func (s *State) loadHeader(header *statepb.Header) error {
 	s.unstableTermCount, s.logID, s.historyID = header.UnstableTermCount, header.LogId, header.HistoryId
 	s.clock.applyTime(header.TimeMs, 0)
 	s.grants.wallTime = header.WallTimeUs
-	s.continuedHistoryIDs = header.ContinuedHistoryIds
 	s.globalLogTime = time.Duration(header.GlobalLogTimeMs) * time.Millisecond
 	view, err := copyView(header.View)
 	s.setView(view)

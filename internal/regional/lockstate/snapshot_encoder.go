@@ -17,7 +17,6 @@ func (s *State) CaptureSnapshot(queuedWrites ...grantlog.Write) func(io.Writer) 
 	header := &statepb.Header{Version: s.version, View: s.view, UnstableTermCount: s.unstableTermCount, LogId: s.logID, HistoryId: s.historyID}
 	header.TimeMs, header.GlobalLogTimeMs = uint64(s.clock.time.Milliseconds()), uint64(s.globalLogTime.Milliseconds())
 	header.WallTimeUs = s.grants.wallTime
-	header.ContinuedHistoryIds = s.continuedHistoryIDs
 	var starts []*statepb.TableStart
 	var captures []*lockstore.TableCapture
 	uncopied := map[*statepb.TableStart][]*statepb.UncopiedRecords{}

@@ -22,8 +22,6 @@ const (
 	missedRecoveryVersion = 7
 	// answeredCopyVersion is the first version whose replicas record the copy of a granted ACQUIRE as a renewal.
 	answeredCopyVersion = 7
-	// ContinuedHistoryVersion adds Command.continue_history.
-	ContinuedHistoryVersion = 7
 	// CurrentRulesVersion is the first version that package locktable applies.
 	CurrentRulesVersion = 6
 	// FastPolicyVersion is the first version whose replicas know POLICY_FAST.

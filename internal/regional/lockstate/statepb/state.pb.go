@@ -243,7 +243,6 @@ type Command struct {
 	//	*Command_TermEvent
 	//	*Command_SetLogId
 	//	*Command_StartHistory
-	//	*Command_ContinueHistory
 	//	*Command_OwnershipRelease
 	//	*Command_Unfreeze
 	//	*Command_ReportInactivity
@@ -392,15 +391,6 @@ func (x *Command) GetStartHistory() uint64 {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_StartHistory); ok {
 			return x.StartHistory
-		}
-	}
-	return 0
-}
-
-func (x *Command) GetContinueHistory() uint64 {
-	if x != nil {
-		if x, ok := x.Kind.(*Command_ContinueHistory); ok {
-			return x.ContinueHistory
 		}
 	}
 	return 0
@@ -571,11 +561,6 @@ type Command_StartHistory struct {
 	StartHistory uint64 `protobuf:"fixed64,10,opt,name=start_history,json=startHistory,proto3,oneof"`
 }
 
-type Command_ContinueHistory struct {
-	// Like start_history, for a log that has every entry of its present history. From version 7.
-	ContinueHistory uint64 `protobuf:"fixed64,15,opt,name=continue_history,json=continueHistory,proto3,oneof"`
-}
-
 type Command_OwnershipRelease struct {
 	// The two ends of a freeze. From version 3.
 	OwnershipRelease *MoveStep `protobuf:"bytes,20,opt,name=ownership_release,json=ownershipRelease,proto3,oneof"`
@@ -657,8 +642,6 @@ func (*Command_TermEvent) isCommand_Kind() {}
 func (*Command_SetLogId) isCommand_Kind() {}
 
 func (*Command_StartHistory) isCommand_Kind() {}
-
-func (*Command_ContinueHistory) isCommand_Kind() {}
 
 func (*Command_OwnershipRelease) isCommand_Kind() {}
 
@@ -1974,11 +1957,9 @@ type Header struct {
 	// The time_ms at which the group first applied a directory with which view.log_id serves. From version 6.
 	GlobalLogTimeMs uint64 `protobuf:"varint,7,opt,name=global_log_time_ms,json=globalLogTimeMs,proto3" json:"global_log_time_ms,omitempty"`
 	// The last Entry.wall_time_us. From version 6.
-	WallTimeUs int64 `protobuf:"varint,8,opt,name=wall_time_us,json=wallTimeUs,proto3" json:"wall_time_us,omitempty"`
-	// Histories before history_id of which the log has every entry. From version 7.
-	ContinuedHistoryIds []uint64 `protobuf:"fixed64,9,rep,packed,name=continued_history_ids,json=continuedHistoryIds,proto3" json:"continued_history_ids,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	WallTimeUs    int64 `protobuf:"varint,8,opt,name=wall_time_us,json=wallTimeUs,proto3" json:"wall_time_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -2065,13 +2046,6 @@ func (x *Header) GetWallTimeUs() int64 {
 		return x.WallTimeUs
 	}
 	return 0
-}
-
-func (x *Header) GetContinuedHistoryIds() []uint64 {
-	if x != nil {
-		return x.ContinuedHistoryIds
-	}
-	return nil
 }
 
 type TableStart struct {
@@ -3055,7 +3029,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\atime_ms\x18\x04 \x01(\x04R\x06timeMs\x12 \n" +
 	"\fwall_time_us\x18\x05 \x01(\x03R\n" +
 	"wallTimeUs\x12+\n" +
-	"\x11unleased_policies\x18\x06 \x01(\rR\x10unleasedPolicies\"\xb5\v\n" +
+	"\x11unleased_policies\x18\x06 \x01(\rR\x10unleasedPolicies\"\x88\v\n" +
 	"\aCommand\x12,\n" +
 	"\x05batch\x18\x01 \x01(\v2\x14.meridian.peer.BatchH\x00R\x05batch\x127\n" +
 	"\n" +
@@ -3073,8 +3047,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\n" +
 	"set_log_id\x18\t \x01(\x06H\x00R\bsetLogId\x12%\n" +
 	"\rstart_history\x18\n" +
-	" \x01(\x06H\x00R\fstartHistory\x12+\n" +
-	"\x10continue_history\x18\x0f \x01(\x06H\x00R\x0fcontinueHistory\x12K\n" +
+	" \x01(\x06H\x00R\fstartHistory\x12K\n" +
 	"\x11ownership_release\x18\x14 \x01(\v2\x1c.meridian.lockstate.MoveStepH\x00R\x10ownershipRelease\x12:\n" +
 	"\bunfreeze\x18\x15 \x01(\v2\x1c.meridian.lockstate.MoveStepH\x00R\bunfreeze\x12-\n" +
 	"\x11report_inactivity\x18< \x01(\fH\x00R\x10reportInactivity\x12>\n" +
@@ -3193,7 +3166,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\vstart_index\x18\x03 \x01(\x04R\n" +
 	"startIndex\x123\n" +
 	"\x16inherited_until_age_ms\x18\x04 \x01(\x04R\x13inheritedUntilAgeMs\x12-\n" +
-	"\x12inherited_revision\x18\x05 \x01(\x03R\x11inheritedRevision\"\xd0\x02\n" +
+	"\x12inherited_revision\x18\x05 \x01(\x03R\x11inheritedRevision\"\x9c\x02\n" +
 	"\x06Header\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12*\n" +
 	"\x04view\x18\x02 \x01(\v2\x16.meridian.v1.DirectoryR\x04view\x12.\n" +
@@ -3204,8 +3177,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\atime_ms\x18\x06 \x01(\x04R\x06timeMs\x12+\n" +
 	"\x12global_log_time_ms\x18\a \x01(\x04R\x0fglobalLogTimeMs\x12 \n" +
 	"\fwall_time_us\x18\b \x01(\x03R\n" +
-	"wallTimeUs\x122\n" +
-	"\x15continued_history_ids\x18\t \x03(\x06R\x13continuedHistoryIds\"\x97\x03\n" +
+	"wallTimeUs\"\x97\x03\n" +
 	"\n" +
 	"TableStart\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12$\n" +
@@ -3460,7 +3432,6 @@ func file_internal_regional_lockstate_statepb_state_proto_init() {
 		(*Command_TermEvent)(nil),
 		(*Command_SetLogId)(nil),
 		(*Command_StartHistory)(nil),
-		(*Command_ContinueHistory)(nil),
 		(*Command_OwnershipRelease)(nil),
 		(*Command_Unfreeze)(nil),
 		(*Command_ReportInactivity)(nil),

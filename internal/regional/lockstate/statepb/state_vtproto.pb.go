@@ -193,15 +193,6 @@ func (m *Command_StartHistory) CloneVT() isCommand_Kind {
 	return r
 }
 
-func (m *Command_ContinueHistory) CloneVT() isCommand_Kind {
-	if m == nil {
-		return (*Command_ContinueHistory)(nil)
-	}
-	r := new(Command_ContinueHistory)
-	r.ContinueHistory = m.ContinueHistory
-	return r
-}
-
 func (m *Command_OwnershipRelease) CloneVT() isCommand_Kind {
 	if m == nil {
 		return (*Command_OwnershipRelease)(nil)
@@ -776,11 +767,6 @@ func (m *Header) CloneVT() *Header {
 		} else {
 			r.View = proto.Clone(rhs).(*v1.Directory)
 		}
-	}
-	if rhs := m.ContinuedHistoryIds; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.ContinuedHistoryIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1448,23 +1434,6 @@ func (this *Command_SetValidityEnd) EqualVT(thatIface isCommand_Kind) bool {
 		if !p.EqualVT(q) {
 			return false
 		}
-	}
-	return true
-}
-
-func (this *Command_ContinueHistory) EqualVT(thatIface isCommand_Kind) bool {
-	that, ok := thatIface.(*Command_ContinueHistory)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if this.ContinueHistory != that.ContinueHistory {
-		return false
 	}
 	return true
 }
@@ -2354,15 +2323,6 @@ func (this *Header) EqualVT(that *Header) bool {
 	if this.WallTimeUs != that.WallTimeUs {
 		return false
 	}
-	if len(this.ContinuedHistoryIds) != len(that.ContinuedHistoryIds) {
-		return false
-	}
-	for i, vx := range this.ContinuedHistoryIds {
-		vy := that.ContinuedHistoryIds[i]
-		if vx != vy {
-			return false
-		}
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3190,19 +3150,6 @@ func (m *Command_SetValidityEnd) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i--
 		dAtA[i] = 0x72
 	}
-	return len(dAtA) - i, nil
-}
-func (m *Command_ContinueHistory) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Command_ContinueHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	i -= 8
-	binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ContinueHistory))
-	i--
-	dAtA[i] = 0x79
 	return len(dAtA) - i, nil
 }
 func (m *Command_OwnershipRelease) MarshalToVT(dAtA []byte) (int, error) {
@@ -4711,15 +4658,6 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.ContinuedHistoryIds) > 0 {
-		for iNdEx := len(m.ContinuedHistoryIds) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ContinuedHistoryIds[iNdEx]))
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ContinuedHistoryIds)*8))
-		i--
-		dAtA[i] = 0x4a
-	}
 	if m.WallTimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallTimeUs))
 		i--
@@ -5883,15 +5821,6 @@ func (m *Command_SetValidityEnd) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Command_ContinueHistory) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	n += 9
-	return n
-}
 func (m *Command_OwnershipRelease) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6544,9 +6473,6 @@ func (m *Header) SizeVT() (n int) {
 	}
 	if m.WallTimeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WallTimeUs))
-	}
-	if len(m.ContinuedHistoryIds) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.ContinuedHistoryIds)*8)) + len(m.ContinuedHistoryIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7620,17 +7546,6 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Command_SetValidityEnd{SetValidityEnd: v}
 			}
 			iNdEx = postIndex
-		case 15:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ContinueHistory", wireType)
-			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.Kind = &Command_ContinueHistory{ContinueHistory: v}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OwnershipRelease", wireType)
@@ -11286,58 +11201,6 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 9:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.ContinuedHistoryIds = append(m.ContinuedHistoryIds, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.ContinuedHistoryIds) == 0 {
-					m.ContinuedHistoryIds = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.ContinuedHistoryIds = append(m.ContinuedHistoryIds, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field ContinuedHistoryIds", wireType)
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14285,17 +14148,6 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &Command_SetValidityEnd{SetValidityEnd: v}
 			}
 			iNdEx = postIndex
-		case 15:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ContinueHistory", wireType)
-			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.Kind = &Command_ContinueHistory{ContinueHistory: v}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OwnershipRelease", wireType)
@@ -18005,58 +17857,6 @@ func (m *Header) UnmarshalVTUnsafe(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
-			}
-		case 9:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.ContinuedHistoryIds = append(m.ContinuedHistoryIds, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.ContinuedHistoryIds) == 0 {
-					m.ContinuedHistoryIds = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.ContinuedHistoryIds = append(m.ContinuedHistoryIds, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field ContinuedHistoryIds", wireType)
 			}
 		default:
 			iNdEx = preIndex
