@@ -34,7 +34,8 @@ Independent model-run tests on processes found both holes. Neither needs an atte
 | An expired marker of an earlier history counted as a last proof. The lock was granted again about 85 s before its holder's deadline, in 3 of 4 attempts | During a long stop, replica B moves to a copy of its data directory. A and B later grant a lock while C is down. During a second stop, A loses its disk, and B returns to its first directory | The rule assumed that incarnations rise. They are drawn again once every marker has expired |
 | A rejoin under an unproven leader counted as a last proof. The lock was granted again 21 s into a TTL of 120 s, in 3 of 3 attempts | After a power failure, A has an empty disk, and B and C have images from before a grant. A rejoins. Within 1 s of the election, the follower also loses its disk and rejoins, and the leader restarts | A member that completes a rejoin is proven until its leader's next message. So it had a last proof in the new timeline, whose first leader never logged a new history |
 
-The model found neither. A fix for the second was proposed: keep no last proof if the log has not reached the vote floor.
+The model found neither. The scenarios `earlier-marker-with-lost-long-grant` and `rejoins-with-lost-long-grant` have these triggers, and each gave two holders under the rule.
+A fix for the second was proposed: keep no last proof if the log has not reached the vote floor.
 Even with it, the locks were lost after a second restart just after the stop, and after a stop of half of the voters too.
 Another attempt first needs a model that has drawn incarnations, several timelines, and rejoins under an unproven leader.
 
