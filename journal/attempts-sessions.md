@@ -35,7 +35,7 @@ Independent model-run tests on processes found both holes. Neither needs an atte
 | A rejoin under an unproven leader counted as a last proof. The lock was granted again 21 s into a TTL of 120 s, in 3 of 3 attempts | After a power failure, A has an empty disk, and B and C have images from before a grant. A rejoins. Within 1 s of the election, the follower also loses its disk and rejoins, and the leader restarts | A member that completes a rejoin is proven until its leader's next message. So it had a last proof in the new timeline, whose first leader never logged a new history |
 
 The model found neither. The scenarios `earlier-marker-with-lost-long-grant` and `rejoins-with-lost-long-grant` have these triggers, and each gave two holders under the rule.
-A fix for the second was proposed: keep no last proof if the log has not reached the vote floor.
+[A fix for the second](patches/last-proof-needs-the-vote-floor.patch), on `ff8b4af2`, keeps no last proof if the log has not reached the vote floor. Its script then passed three times. It was not taken, because changes of membership remain unmodelled, and nobody had tested the result.
 Even with it, the locks were lost after a second restart just after the stop, and after a stop of half of the voters too.
 Another attempt first needs a model that has drawn incarnations, several timelines, and rejoins under an unproven leader.
 
