@@ -88,3 +88,16 @@ So one gateway failover does not explain the loss. A stall of the region's nodes
 ## An independent check of these arguments
 
 A second model-run review accepted only that on `lockAtLeastFor` as a proof. The supervisors' is a trade-off, and a delegated cgroup is untried. The plain thread's holds only if threads are not wrapped, and the ignored signals' only for pure Go. Each of the others names a fix that was not built.
+
+## Queued calls and renewals in Java
+
+An independent model-run test on processes cut a busy client's region off for 7.8 s. The client lost its lock in 3 of 3 runs, and an idle one in the same process kept its own.
+The reader handles responses in order, so a renewal's waits behind one for each caller. Samples showed the reader waking callers and the timer thread, and waiting for the mutex behind the callers.
+
+| Prototype | 10,000 threads | 60,000 futures |
+|---|---|---|
+| Another thread wakes the callers of a large frame, and a call that fails schedules no retry | Lost in 2 runs | Lost in 1 run |
+| In addition, callers first wait for a second mutex, as in Go | Lost in 1 run | Kept in 1 run, but no call completed for the next 4 s |
+
+Neither was kept. The expected failure covers only the order at the mutex, so check a fix on processes too.
+Untried: a bound on the unanswered calls that precede a renewal, and sending an outage's deferred cancellations in slices.

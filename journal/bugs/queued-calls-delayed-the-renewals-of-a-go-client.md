@@ -18,6 +18,6 @@ An uncontended call does the same work as before.
 | A first version, 2 cuts | 1 of 16 | 2.9 s |
 | Afterwards, 2 cuts | 0 of 16 | 1.8 s |
 
-The Java client has one mutex too. It was not measured with thousands of threads.
+The Java client has [the same bug](../../docs/known-issues/java-reader-does-not-wait-for-all-queued-calls.md).
 
 **Tests.** `TestTimerDoesNotWaitForAllQueuedCalls` and `TestReaderRunsNoCallbackBehindManyQueuedCalls`. Both failed before.
