@@ -108,10 +108,7 @@ func (job *spillJob) run(archive grantlog.Archive, wallTime int64) error {
 	if job.deletesAll {
 		return archive.DeleteSpills()
 	}
-	var firstErr error
-	for i := range job.unstored {
-		firstErr = cmp.Or(firstErr, archive.PutSpill(&job.unstored[i]))
-	}
+	firstErr := archive.PutSpills(job.unstored)
 	var loaded []grantlog.Write
 	for _, write := range job.finalWrites {
 		if err := archive.TakeSpill(&write); err != nil {

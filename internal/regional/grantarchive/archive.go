@@ -10,6 +10,7 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
+	"github.com/cinderholt/meridian/internal/platform/vfs"
 	"github.com/cinderholt/meridian/internal/regional/grantlog"
 )
 
@@ -37,7 +38,7 @@ type Archive struct {
 func New(pathPrefix string) *Archive {
 	return &Archive{
 		path: pathPrefix + ".sqlite", legacy: legacyImport{path: pathPrefix + ".db"}, maxImportCost: maxImportCost, isDiskLow: isDiskLow, getFreeSize: getFreeSize,
-		spills: spillFiles{directory: pathPrefix + ".waiting", byHistory: map[grantlog.HistoryID]*spillQueue{}},
+		spills: spillFiles{directory: pathPrefix + ".waiting", byHistory: map[grantlog.HistoryID]*spillQueue{}, writeFile: vfs.WriteFileAtomically},
 	}
 }
 

@@ -4,16 +4,17 @@ package grantarchive
 // until the archive has its records.
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/s2"
 
-	"github.com/cinderholt/meridian/internal/platform/vfs"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional/grantlog"
@@ -23,6 +24,8 @@ import (
 type spillFiles struct {
 	directory string
 	byHistory map[grantlog.HistoryID]*spillQueue
+	// writeFile is replaced by tests.
+	writeFile func(path string, content []byte) error
 }
 
 // spillQueue has the files of one history, oldest first.
@@ -50,23 +53,40 @@ func (q *spillQueue) popOldestPath() string {
 	return oldest.path
 }
 
-func (s *spillFiles) writeFile(write *grantlog.Write) error {
-	if err := os.MkdirAll(s.directory, 0o700); err != nil {
-		return err
-	}
-	return vfs.WriteFileAtomically(s.getPath(write.Spill), s2.Encode(nil, slices.Concat(write.Block.Records, write.HeldRecords)))
-}
-
-// PutSpill implements grantlog.Archive. Beyond the history's size limit, it deletes the oldest spills.
-func (a *Archive) PutSpill(write *grantlog.Write) error {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	spills, id := &a.spills, write.GetHistoryID()
-	if write.GetSize() > 0 {
-		if err := spills.writeFile(write); err != nil {
-			return err
+// writeFiles returns the error of each write. It syncs the files concurrently, because each history may spill one per second.
+func (s *spillFiles) writeFiles(writes []grantlog.Write) []error {
+	failures := make([]error, len(writes))
+	var group sync.WaitGroup
+	for i := range writes {
+		write := &writes[i]
+		if write.GetSize() == 0 {
+			continue
+		}
+		if failures[i] = os.MkdirAll(s.directory, 0o700); failures[i] == nil {
+			content := s2.Encode(nil, slices.Concat(write.Block.Records, write.HeldRecords))
+			group.Go(func() { failures[i] = s.writeFile(s.getPath(write.Spill), content) })
 		}
 	}
+	group.Wait()
+	return failures
+}
+
+// PutSpills implements grantlog.Archive.
+func (a *Archive) PutSpills(writes []grantlog.Write) (firstErr error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for i, err := range a.spills.writeFiles(writes) {
+		if err == nil {
+			err = a.enqueueSpill(&writes[i])
+		}
+		firstErr = cmp.Or(firstErr, err)
+	}
+	return firstErr
+}
+
+// enqueueSpill deletes the oldest spills beyond the history's size limit.
+func (a *Archive) enqueueSpill(write *grantlog.Write) error {
+	spills, id := &a.spills, write.GetHistoryID()
 	if write.Spill.HasHeldRecords() { // Guard SPILLS_KEEP_HELD_RECORDS.
 		return nil
 	}

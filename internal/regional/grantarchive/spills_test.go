@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -30,7 +32,7 @@ func putSpills(t *testing.T, archive *Archive, settings *meridianv1.HistorySetti
 			Spill: grantlog.NewSpill(data[:recordsSize], data[recordsSize:]),
 		})
 		writes[index].Spill.Sequence = uint64(index)
-		require.NoError(t, archive.PutSpill(&writes[index]))
+		require.NoError(t, archive.PutSpills(writes[index:]))
 	}
 	return writes
 }
@@ -93,4 +95,30 @@ func TestDamagedOrDiscardedSpillAffectsNoOther(t *testing.T) {
 
 	require.NoError(t, New(prefix).DeleteSpills())
 	require.NoDirExists(t, archive.spills.directory)
+}
+
+func TestSpillsOfOneJobAreSyncedConcurrently(t *testing.T) {
+	archive := New(filepath.Join(t.TempDir(), "history"))
+	writes := putSpills(t, archive, &meridianv1.HistorySettings{}, 8)
+	synctest.Test(t, func(t *testing.T) {
+		const syncDuration = 5 * time.Millisecond
+		archive.spills.writeFile = func(string, []byte) error {
+			time.Sleep(syncDuration)
+			return nil
+		}
+		startedAt := time.Now()
+		require.NoError(t, archive.PutSpills(writes))
+		require.Equal(t, syncDuration, time.Since(startedAt))
+	})
+}
+
+func TestSpillIsDeletedOnceTheArchiveHasItsRecords(t *testing.T) {
+	m, archive := newModel(rand.New(rand.NewPCG(1, 2)), 100), newTestArchive(t)
+	writes := []grantlog.Write{m.buildWrite(0, m.revision)}
+	writes[0].Spill = grantlog.NewSpill(writes[0].Block.Records, nil)
+	require.NoError(t, archive.PutSpills(writes))
+	require.NoError(t, archive.TakeSpill(&writes[0]))
+	require.FileExists(t, archive.spills.getPath(writes[0].Spill))
+	require.NoError(t, archive.Write(writes, getTime(0)))
+	require.NoFileExists(t, archive.spills.getPath(writes[0].Spill))
 }

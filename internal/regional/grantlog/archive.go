@@ -30,9 +30,9 @@ type Archive interface {
 	ListStored(isSelected func(HistoryID) bool) ([]StoredRanges, error)
 	// AnswerFetch returns nil for a probe of ranges in which it has nothing.
 	AnswerFetch(fetch *peerpb.GrantFetch) (*peerpb.GrantFetchReply, error)
-	// PutSpill keeps the records of a write that is not final yet. No read shows them.
+	// PutSpills keeps the records of writes that are not final yet. No read shows them.
 	// A write without records names a spill that an earlier process may have kept.
-	PutSpill(write *Write) error
+	PutSpills(writes []Write) error
 	// TakeSpill returns those records to a write with the same Spill. The writes of a history must keep their order.
 	// Write then deletes the spill.
 	TakeSpill(write *Write) error
