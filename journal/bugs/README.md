@@ -456,6 +456,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A stopped HTTP holder blocked its successor](stopped-http-holder-blocked-its-successor.md)
 - [Replica stores from another founding](stores-of-other-foundings.md)
 - [`ResignTo` on a grant of several locks kept them](successor-of-several-locks.md)
+- [Synced spills fell behind, and their records were lost](synced-spills-fell-behind.md)
 - [Deleting a node's table acted as an unchecked attestation](table-deletion-as-attestation.md)
 - [Documented steps caused a takeover, or left moved sessions unexpiring](takeover-before-the-first-renewal.md)
 - [After a takeover, the history omitted a long grant without a gap](takeover-hid-a-long-grant.md)
@@ -487,6 +488,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Untrue answers to operators and HTTP callers](untrue-answers.md)
 - [Untrue reports about a failing audit log](untrue-audit-health.md)
 - [Untrue statements about certificates](untrue-statements-about-certificates.md)
+- [An upgrade ended the running followers of a history](upgrade-ended-history-followers.md)
 - [An upgrade from regional format 6 would have stopped the history](upgrade-from-format-6-dropped-observers.md)
 - [Callers that were adapted before the upgrade failed at gateways of 0.5.0](upgrade-steps-for-http-callers.md)
 - [The gateway's wait for a `fast` takeover hid an outcome, and delayed rejections](wait-for-a-takeover-hid-outcomes.md)

@@ -66,7 +66,7 @@ func (t *Table) listHistory(c *call) {
 	case c.leaseMilliseconds > 0 && cursor.Revision > int64(t.Revision):
 		c.reject(meridianv1.Status_STATUS_INVALID_ARGUMENT,
 			"page_token is from another cluster: its revision (%d) exceeds that of namespace %s (%d)", cursor.Revision, t.Namespace.Name, t.Revision)
-	case c.leaseMilliseconds > 0 && isUnnamed && t.Version() >= namedCursorVersion: // Guard CURSOR_NEEDS_CLUSTER.
+	case c.leaseMilliseconds > 0 && isUnnamed && !t.acceptsUnnamedCursor(cursor.Revision) && t.Version() >= namedCursorVersion: // Guard CURSOR_NEEDS_CLUSTER.
 		cursor.LogID = logID
 		c.reject(meridianv1.Status_STATUS_INVALID_ARGUMENT,
 			"page_token is from release 0.7.0, and names no cluster; if this cluster has issued it, continue with the cursor %s", cursor.Encode(history))

@@ -38,6 +38,8 @@ const (
 type grantRecording struct {
 	// wallTime is the last Entry.wall_time_us. It is replicated.
 	wallTime int64
+	// lastUpgradingAt is the wallTime at which the last view from before the end of an upgrade was replaced, or 0.
+	lastUpgradingAt int64
 	// lastIndex is that of the last entry. The leader had the lease of each policy at or after its leasedIndexes.
 	lastIndex     uint64
 	leasedIndexes [PolicyCount]uint64
@@ -77,6 +79,8 @@ type grantRecorder struct {
 	closed   []pendingBlock
 	// The events after firstRevision are recorded. Those up to finalRevision have left the state.
 	firstRevision, finalRevision int64
+	// rangeEnds has the last revision of each token range that has ended during an upgrade (unnamed_cursors.go).
+	rangeEnds []int64
 	// nextSlot continues the scan for grants up to firstRevision while isScanning is set.
 	nextSlot           lockstore.LockSlot
 	isScanning, isBusy bool

@@ -8,6 +8,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/regional/grantlog"
+	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 )
 
 func (f *historyFixture) followHistory(cursor string) *meridianv1.Response {
@@ -47,4 +48,30 @@ func TestEarlierCursorIsRejectedByAnotherCluster(t *testing.T) {
 	records := f.followHistory(replacement).Page.GetHistory()
 	require.Len(t, records, 1)
 	require.Equal(t, "listed", records[0].Name)
+}
+
+func TestRunningFollowerOutlastsAnUpgrade(t *testing.T) {
+	const firstFloor, secondFloor = 1 << 40, 1 << 41
+	f := newHistoryFixture(t, newFixture(t))
+	f.enableHistory()
+	changeView := func(version uint32, floor int64) {
+		view := f.state.view.CloneVT()
+		view.Index, view.Version = view.Index+1, version
+		view.Namespaces[0].TokenFloor, view.Namespaces[0].TokenLimit = floor, floor+1<<30
+		f.apply(&statepb.Command{Kind: &statepb.Command_ApplyView{ApplyView: view}})
+	}
+	followFrom := func(revision int64) meridianv1.Status {
+		return f.followHistory(grantlog.Cursor{Revision: revision}.Encode(grantlog.NewHistoryID(testNamespace, newHistorySettings()))).Status
+	}
+	changeView(unnamedCursorGlobalVersion, firstFloor)
+	token := f.acquire(1, "a").Token
+	require.Equal(t, statusOK, followFrom(token))
+
+	changeView(unnamedCursorGlobalVersion+1, secondFloor)
+	require.Equal(t, statusOK, followFrom(token))
+	for _, foreignRevision := range []int64{firstFloor / 2, (firstFloor + secondFloor) / 2} {
+		require.Equal(t, meridianv1.Status_STATUS_INVALID_ARGUMENT, followFrom(foreignRevision))
+	}
+	f.state.grants.lastUpgradingAt -= unnamedCursorGracePeriod.Microseconds()
+	require.Equal(t, meridianv1.Status_STATUS_INVALID_ARGUMENT, followFrom(token))
 }

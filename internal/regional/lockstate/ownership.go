@@ -93,6 +93,7 @@ func (s *State) applyDirectory(view *meridianv1.Directory, now clock.Instant) er
 // switchView takes ownership of next.
 func (s *State) switchView(next *meridianv1.Directory, now clock.Instant) {
 	previous, previousTiming, previousNamespaces := s.view, s.fastTiming, s.view.Namespaces
+	s.recordUpgradeProgress()
 	s.setView(next)
 	s.leaveView(previous)
 	if previous.Index == 0 || previous.LogId != s.view.LogId || previous.Recovery != nil && !previous.Recovery.Verifying {

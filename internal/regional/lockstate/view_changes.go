@@ -148,6 +148,7 @@ func (s *State) setEntry(table *Table, namespace *meridianv1.Namespace) {
 	table.Namespace = namespace
 	table.followHistorySettings(false)
 	floor, _ := directory.GetTokenRange(namespace)
+	table.recordRangeEnd(int64(floor))
 	table.Revision = max(table.Revision, floor)
 	table.followSecondary()
 }
