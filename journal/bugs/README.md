@@ -323,6 +323,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [The Redis fence trusted an empty server, and its advice emptied one](redis-fence-trusted-an-empty-server.md)
 - [The Redis fence trusted a promoted replica whose statistics showed nothing](redis-fence-trusted-reset-statistics.md)
 - [The remedy for a Redis server without durability kept former holders](redis-remedy-kept-former-holders.md)
+- [A region with the global majority was called cut off](region-with-the-global-majority-called-cut-off.md)
 - [`certs --reissue` replaced a certificate that it could not revoke](reissue-without-revocation.md)
 - [A renewal that dropped host names](reissued-host-names.md)
 - [Rejected, canceled and failed calls acted later](rejected-calls-act-later.md)

@@ -174,3 +174,11 @@ func TestIsolatedRegionCallsNoTakeoverBlocked(t *testing.T) {
 	require.Contains(t, report.Summary, "region a seems cut off")
 	require.NotContains(t, newFakeCluster().buildReport(t, "b").Summary, "cut off")
 }
+
+func TestRegionWithTheGlobalMajorityIsNotCutOff(t *testing.T) {
+	c := newFakeCluster()
+	c.statuses[nodeRole{"a1", roleVoter, ""}].Consensus = newConsensusStatus("a1", "a1")
+	report := c.buildReport(t, "b", "c", "d", "e")
+	require.Equal(t, 1, report.Global.QuorumSize)
+	require.False(t, report.IsIsolated())
+}

@@ -73,7 +73,9 @@ func (b *builder) countNamespaces(matches func(Namespace) bool) (count int) {
 	return count
 }
 
-// IsIsolated reports whether the cluster has other regions, and none of them has answered.
+// IsIsolated reports whether the cluster has other regions, none of them has answered, and this one has no global majority.
 func (r *Report) IsIsolated() bool {
-	return len(r.Regions) > 1 && !slices.ContainsFunc(r.Regions, func(region Region) bool { return region.Reachable && region.Name != r.GatewayRegion })
+	hasGlobalMajority := r.Global.QuorumSize > 0 && r.Global.CountVoting() >= r.Global.QuorumSize
+	return len(r.Regions) > 1 && !hasGlobalMajority &&
+		!slices.ContainsFunc(r.Regions, func(region Region) bool { return region.Reachable && region.Name != r.GatewayRegion })
 }
