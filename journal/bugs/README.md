@@ -461,6 +461,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Deleting a node's table acted as an unchecked attestation](table-deletion-as-attestation.md)
 - [Documented steps caused a takeover, or left moved sessions unexpiring](takeover-before-the-first-renewal.md)
 - [After a takeover, the history omitted a long grant without a gap](takeover-hid-a-long-grant.md)
+- [A takeover reported an election set that had stopped cleanly](takeover-reported-a-stopped-set.md)
 - [A takeover restarted prefix watches](takeover-restarted-prefix-watches.md)
 - [A takeover revived a session that was reported as expired](takeover-revived-an-expired-session.md)
 - [A takeover's displayed time was up to 4 s early](takeover-time-was-early.md)

@@ -9,7 +9,8 @@ import (
 
 func init() {
 	Directed = append(Directed, Scenario{"crash-of-new-election-set", func(s *simulation) { s.runCrashOfElectionSet(0) }},
-		Scenario{"crashed-set-after-takeover", runCrashedSetAfterTakeover}, Scenario{"recovered-set-after-takeover", runRecoveredSetAfterTakeover})
+		Scenario{"crashed-set-after-takeover", runCrashedSetAfterTakeover}, Scenario{"recovered-set-after-takeover", runRecoveredSetAfterTakeover},
+		Scenario{"set-recovered-in-another-group", runSetRecoveredInAnotherGroup})
 }
 
 // runCrashOfElectionSet kills the only member of a set, and the group's leader, once that member has led for termDuration.
@@ -51,12 +52,37 @@ func runCrashedSetAfterTakeover(s *simulation) {
 //
 // Expected: status does not list the set.
 func runRecoveredSetAfterTakeover(s *simulation) {
+	s.recoverAndStopSet(s.crashElectionSet())
+	s.expectNoSetAfterTakeover()
+}
+
+// runSetRecoveredInAnotherGroup moves a crashed set to group b, and restarts the leader of group a, which has announced it.
+// The set then runs again and stops cleanly. Its namespace returns, and a takeover follows.
+//
+// Expected: status does not list the set.
+func runSetRecoveredInAnotherGroup(s *simulation) {
 	election := s.crashElectionSet()
+	s.startMove("b")
+	s.waitForOwner("b")
+	s.runFor(time.Second)
+	s.groups[0].findLeader().node.kill(s.now + exchangeTime)
+	s.runFor(s.getRecoveryTime())
+	s.recoverAndStopSet(election)
+	s.startMove("a")
+	s.waitForOwner("a")
+	s.runFor(scriptDuration)
+	s.expectNoSetAfterTakeover()
+}
+
+func (s *simulation) recoverAndStopSet(election string) {
 	f := &electionFleet{simulation: s, stoppedAt: map[string]time.Duration{}, region: "a", elections: []string{election}}
 	member := f.addMember("")
 	s.waitForCondition("the member leads", func() bool { return len(member.grants) > 0 })
 	member.leaveSet()
 	s.waitForCondition("the set is no longer listed", func() bool { return len(s.buildStatusReport().ElectionSets) == 0 })
+}
+
+func (s *simulation) expectNoSetAfterTakeover() {
 	s.takeOverAndHeal()
 	s.expectCondition(len(s.buildStatusReport().ElectionSets) == 0, "status lists no set after the takeover")
 	s.finishScript()
