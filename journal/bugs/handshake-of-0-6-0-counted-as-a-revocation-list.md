@@ -7,3 +7,4 @@
   Waiting 5 s for an announcement was not chosen: silence proves no empty list, and the wait would lose locks in that upgrade.
 - **Cost.** An upgrade from 0.6.0 goes through 0.7.0, or stops every node. Its clients and its data still work.
 - **Tests.** `TestHandshakeWithoutRevocationsAdmitsNoClient`, `TestHandshakeNeedsRelease7` and `TestUpgradeFromAnObsoleteReleaseNeedsAStopOfEveryNode`.
+- **Lost coverage.** The deleted tests also covered a rolling upgrade of 0.7.0 nodes that still have format 5. That passed when run by hand. [A replacement](../patches/upgrade-test-from-format-5.patch) has passed once, and must be repeated under load before it is merged.
