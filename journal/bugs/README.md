@@ -121,6 +121,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A forced release after a move reported "not held"](forced-release-reported-not-held.md)
 - [A history accepted the cursor of another](foreign-history-cursor.md)
 - [A recovery forgot an unlisted node](forgotten-unlisted-nodes.md)
+- [Replicas with their first images proved an outdated log](founders-proved-an-outdated-image.md)
 - [A takeover's gap started at the last grant](gap-started-at-the-last-grant.md)
 - [One lost event made a session repeat all of its waiters at once](gaps-repeated-all-waiters-at-once.md)
 - [Gateways follow a replaced replica](gateways-follow-a-replaced-replica.md)

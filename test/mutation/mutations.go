@@ -123,6 +123,8 @@ var unitTestMutations = []mutation{
 	{"campaign-after-new-incarnation", "consensus/recovery/incarnations.go", "m.addAction(AbandonCampaign{})", ""},
 	{"response-after-deactivation", "consensus/raftadapter/node.go", "n.deactivationCount++", ""},
 	{"UNPROVEN_MAJORITY", "consensus/recovery/rounds.go", "case lacksProof:", "case false:"},
+	{"FOUNDER_PROOF", "consensus/recovery/history.go", "reply.Last.Index == FoundingIndex", "false"},
+	{"FOUNDER_VOTE", "consensus/recovery/history.go", "local.Last.Index == FoundingIndex && candidate.Index > FoundingIndex", "false"},
 	{"UNPROVEN_FLOOR", "consensus/recovery/history.go", " || !m.MayCampaign(local)", ""},
 	{"UNPROVEN_TERM", "consensus/recovery/history.go", ".AddTimelines(unprovenTimelineStep)", ""},
 	{"UNPROVEN_VOTE", "consensus/recovery/history.go", "m.setHistoryUnproven(true)", ""},
