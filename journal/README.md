@@ -150,6 +150,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [A node counts the voters of its own file before it follows a log](second-global-log.md)
 - [Assigning and activating secondaries](secondary-assignment.md)
 - [Copying remote sessions to a secondary](secondary-copy.md)
+- [Two scenarios fail in seeds that the suite does not run](seeds-beyond-the-suite.md)
 - [The segment log](segment-log.md)
 - [Runs on separate machines](separate-machines.md)
 - [A server's memory](server-memory.md)

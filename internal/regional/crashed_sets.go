@@ -10,10 +10,7 @@ import (
 const (
 	crashedSetInterval = 5 * time.Second
 	// emptyListPeriod is for how long a leader repeats that its last crashed set has gone, because messages can be lost.
-	// A new leader does so too, because the other groups may have a list from its predecessor.
 	emptyListPeriod = time.Minute
-	// firstListDelay lets a new leader visit its records before it retracts that list.
-	firstListDelay = time.Second
 )
 
 // crashedSetSender has what a leader last told the other groups (lockstate/crashed_sets.go).
@@ -24,7 +21,7 @@ type crashedSetSender struct {
 
 func (r *Replica) sendCrashedSets(now clock.Instant) {
 	sender, sets := &r.leadership.crashedSets, r.state.ListCrashedSets()
-	if len(sets) > 0 || sender.sentAt == 0 && now.Sub(r.leadership.startedAt) >= firstListDelay {
+	if len(sets) > 0 {
 		sender.repeatUntil = now.Add(emptyListPeriod)
 	}
 	interval := crashedSetInterval

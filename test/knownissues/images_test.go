@@ -1,7 +1,6 @@
 package knownissues
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/cinderholt/meridian/internal/testutil/knownissuetest"
@@ -9,12 +8,6 @@ import (
 )
 
 func TestOutdatedImageFollowsANewLog(t *testing.T) {
-	const seedCount uint64 = 200 // The terms of the two logs collide in few seeds.
-	var failure error
-	for seed := uint64(0); seed < seedCount && failure == nil; seed++ {
-		if violation := simulation.FounderBesideOutdatedImage.Run(seed, simulation.Options{}).Violation; violation != nil {
-			failure = errors.New(violation.String())
-		}
-	}
-	knownissuetest.ExpectFailure(t, failure, `apply index \d+: log entry is for a state with format version`)
+	const seedCount = 200 // The terms of the two logs collide in few seeds.
+	knownissuetest.ExpectFailure(t, findViolation(simulation.FounderBesideOutdatedImage, seedCount), `apply index \d+: log entry is for a state with format version`)
 }

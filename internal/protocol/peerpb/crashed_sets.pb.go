@@ -77,7 +77,9 @@ type CrashedSet struct {
 	// The identity that is charged for its record.
 	Identity uint64 `protobuf:"fixed64,4,opt,name=identity,proto3" json:"identity,omitempty"`
 	// For how long it stays listed.
-	RemainingMs   uint32 `protobuf:"varint,5,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
+	RemainingMs uint32 `protobuf:"varint,5,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
+	// The namespace's epoch at the sender. Only the next epoch inherits the set.
+	Epoch         uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -147,20 +149,28 @@ func (x *CrashedSet) GetRemainingMs() uint32 {
 	return 0
 }
 
+func (x *CrashedSet) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 var File_internal_protocol_peerpb_crashed_sets_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_crashed_sets_proto_rawDesc = "" +
 	"\n" +
 	"+internal/protocol/peerpb/crashed_sets.proto\x12\rmeridian.peer\"?\n" +
 	"\x0eCrashedSetList\x12-\n" +
-	"\x04sets\x18\x01 \x03(\v2\x19.meridian.peer.CrashedSetR\x04sets\"\xa4\x01\n" +
+	"\x04sets\x18\x01 \x03(\v2\x19.meridian.peer.CrashedSetR\x04sets\"\xba\x01\n" +
 	"\n" +
 	"CrashedSet\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12%\n" +
 	"\x0eelection_count\x18\x03 \x01(\rR\relectionCount\x12\x1a\n" +
 	"\bidentity\x18\x04 \x01(\x06R\bidentity\x12!\n" +
-	"\fremaining_ms\x18\x05 \x01(\rR\vremainingMsB9Z7github.com/cinderholt/meridian/internal/protocol/peerpbb\x06proto3"
+	"\fremaining_ms\x18\x05 \x01(\rR\vremainingMs\x12\x14\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epochB9Z7github.com/cinderholt/meridian/internal/protocol/peerpbb\x06proto3"
 
 var (
 	file_internal_protocol_peerpb_crashed_sets_proto_rawDescOnce sync.Once

@@ -45,7 +45,7 @@ func (c *Context) ReceiveCrashedSets(group string, list *peerpb.CrashedSetList, 
 func (c *setChecks) collectCrashedSet(table *Table, name string, record lockstore.ElectionSet, now clock.Instant) {
 	if record.ListedUntilAge != 0 && len(c.nextCrashedSets) < maxCrashedSets {
 		c.nextCrashedSets = append(c.nextCrashedSets, &peerpb.CrashedSet{
-			Namespace: table.GetName(), Name: name, ElectionCount: record.ElectionCount, Identity: uint64(record.Identity),
+			Namespace: table.GetName(), Epoch: table.Namespace.Epoch, Name: name, ElectionCount: record.ElectionCount, Identity: uint64(record.Identity),
 			RemainingMs: clock.ToMilliseconds(max(table.getTimeAtAge(record.ListedUntilAge).Sub(now), 0)),
 		})
 	}
@@ -74,6 +74,9 @@ func (s *State) inheritCrashedSets(changes map[*Table][]*statepb.ElectionSet, no
 			remainder, table := clock.FromMilliseconds(set.RemainingMs)-now.Sub(list.receivedAt), s.tablesByName[set.Namespace]
 			if remainder <= 0 || table == nil || table.current == nil || table.Namespace.LastTakeover.GetSourceGroup() != group {
 				return remainder <= 0
+			}
+			if table.Namespace.Epoch != set.Epoch+1 { // A former leader's list is never retracted.
+				return table.Namespace.Epoch > set.Epoch
 			}
 			if table.hasSetRecord(set.Name) || s.electionSets.HasSet(set.Namespace, set.Name) || table.getLeaderAge() > maxInheritingAge {
 				return true
