@@ -44,6 +44,7 @@ var wallTimeUsers = []string{
 	"internal/global/delegation/recovery_wait.go", "internal/global/delegation/state.go", "internal/global/delegation/token_wait.go", "internal/global/delegation/tokens.go",
 	"internal/global/first_start.go", "internal/global/delegation/token_offset.go",
 	"internal/regional/grant_history.go", "internal/regional/grant_retention.go", "internal/regional/grant_spills.go", "internal/regional/lockstate/grant_reads.go", "internal/regional/lockstate/grant_recorder.go",
+	"internal/regional/lockstate/unnamed_cursors.go",
 }
 
 var (
