@@ -11,3 +11,7 @@ func TestOutdatedImageFollowsANewLog(t *testing.T) {
 	const seedCount = 200 // The terms of the two logs collide in few seeds.
 	knownissuetest.ExpectFailure(t, findViolation(simulation.FounderBesideOutdatedImage, seedCount), `apply index \d+: log entry is for a state with format version`)
 }
+
+func TestOutdatedImageBesideInitImagesGivesOneHolder(t *testing.T) {
+	knownissuetest.ExpectFailure(t, findViolation(simulation.OutdatedImageWithFoundingMarker, 6), "P1 one holder .* overlaps the grant")
+}

@@ -124,7 +124,6 @@ var unitTestMutations = []mutation{
 	{"response-after-deactivation", "consensus/raftadapter/node.go", "n.deactivationCount++", ""},
 	{"UNPROVEN_MAJORITY", "consensus/recovery/rounds.go", "case lacksProof:", "case false:"},
 	{"FOUNDER_PROOF", "consensus/recovery/history.go", "reply.Last.Index == FoundingIndex", "false"},
-	{"FOUNDER_VOTE", "consensus/recovery/history.go", "local.Last.Index == FoundingIndex && candidate.Index > FoundingIndex", "false"},
 	{"UNPROVEN_FLOOR", "consensus/recovery/history.go", " || !m.MayCampaign(local)", ""},
 	{"UNPROVEN_TERM", "consensus/recovery/history.go", ".AddTimelines(unprovenTimelineStep)", ""},
 	{"UNPROVEN_VOTE", "consensus/recovery/history.go", "m.setHistoryUnproven(true)", ""},

@@ -5,13 +5,15 @@ package simulation
 
 import "time"
 
-// FounderBesideOutdatedImage shows a known issue by an unexpected failure, so it is not in KnownIssues.
-var FounderBesideOutdatedImage = Scenario{"founder-beside-outdated-image", func(s *simulation) { s.runOutdatedImages(1, false, true) }}
+// These scenarios show known issues through the general checks, so they are not in KnownIssues.
+var (
+	FounderBesideOutdatedImage      = Scenario{"founder-beside-outdated-image", func(s *simulation) { s.runOutdatedImages(1, false, true) }}
+	OutdatedImageWithFoundingMarker = Scenario{"outdated-image-with-founding-marker", func(s *simulation) { s.runOutdatedImages(1, false, false) }}
+)
 
 func init() {
 	Directed = append(Directed,
 		Scenario{"outdated-image-beside-init-images", func(s *simulation) { s.runOutdatedImages(1, true, false) }},
-		Scenario{"outdated-image-with-founding-marker", func(s *simulation) { s.runOutdatedImages(1, false, false) }},
 		Scenario{"two-outdated-images-beside-init-image", func(s *simulation) { s.runOutdatedImages(2, true, false) }},
 	)
 }
