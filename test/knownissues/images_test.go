@@ -13,5 +13,5 @@ func TestOutdatedImageFollowsANewLog(t *testing.T) {
 }
 
 func TestOutdatedImageBesideInitImagesGivesOneHolder(t *testing.T) {
-	knownissuetest.ExpectFailure(t, findViolation(simulation.OutdatedImageWithFoundingMarker, 6), "P1 one holder .* overlaps the grant")
+	knownissuetest.ExpectFailure(t, findViolation(simulation.OutdatedImageAfterFirstElection, 100), "P1 one holder .* overlaps the grant")
 }
